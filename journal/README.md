@@ -40,6 +40,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [even-checkpoints](storage/even-checkpoints.md): Pacing the store, yielding to the WAL, and what followers still cost
 - [checkpoint-backpressure](storage/checkpoint-backpressure.md): Slowing only the writer that outruns the checkpoints
 - [disk-stalls](storage/disk-stalls.md): Stalls of the WAL and of cold loads during compaction
+- [replicated-damage](storage/replicated-damage.md): Differences between replicas and unreplayable writes as log entries
 - [disk-space](storage/disk-space.md): A full disk, and interrupted commands
 - [damage](storage/damage.md): Detecting and repairing damaged disks
 - [memory-budget](storage/memory-budget.md): Bounding a node's memory, with an active set larger than the cache

@@ -308,7 +308,7 @@ bool Election::send_missing_entries(NodeId candidate, const VoteRequest& request
   const Log& log = state_.get_log();
   const PeerState& peer = environment_.peers.get_peer(candidate);
   LogIndex index = request.last_entry.index;
-  if (state_.has_hash_mismatch()) {
+  if (state_.has_unlogged_mismatch()) {
     return false;  // D4: only an Append tells its receiver that the entries are disputed.
   }
   if (attempt_count_ > max_preferred_attempts || peer.feature_level < 2 ||

@@ -45,10 +45,6 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   const std::size_t voter_count = state.get_last_view().get_voter_count();
   const std::size_t ready_count = absl::c_count_if(
       members, [&](const Member& member) { return member.is_voter && is_ready(member); });
-  // D4: a new voter may not know of the conflict, and a removal may erase one of the versions.
-  if (progress.has_hash_mismatch()) {
-    return;
-  }
   if (voter_count <= environment.replica_count) {
     for (Member& member : members) {
       if (!member.is_voter && is_ready(member) && ready_count + 1 > (voter_count + 1) / 2 &&
@@ -95,7 +91,8 @@ bool can_decode_log(const RaftEnvironment& environment, const View& view, NodeId
 std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environment,
                                                   const RaftState& state,
                                                   const ProgressTracker& progress,
-                                                  bool is_placement_current) {
+                                                  bool is_placement_current,
+                                                  bool are_voters_frozen) {
   const View& view = state.get_last_view();
   const bool needs_boot_ids = absl::c_any_of(view.members, [&](const Member& member) {
     const PeerState& peer = environment.peers.get_peer(member.node);
@@ -111,7 +108,9 @@ std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environ
   std::erase_if(members, [&](const Member& member) {
     return !member.is_voter && !state.is_placed(member.node);
   });
-  change_one_voter(environment, state, progress, members);
+  if (!are_voters_frozen) {
+    change_one_voter(environment, state, progress, members);
+  }
   for (const NodeId node : state.get_placement()) {
     if (view.find_member(node) == nullptr && can_decode_log(environment, view, node)) {
       members.push_back({.node = node, .is_voter = false});

@@ -13,6 +13,7 @@ namespace tandemkv {
 std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environment,
                                                   const RaftState& state,
                                                   const ProgressTracker& progress,
-                                                  bool is_placement_current);
+                                                  bool is_placement_current,
+                                                  bool are_voters_frozen);
 
 }  // namespace tandemkv

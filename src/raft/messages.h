@@ -41,7 +41,7 @@ struct Append {
   std::string_view pending_view;  // V10: the entry at view_index, until it has committed.
   // V10: for a receiver that lacks that entry, its boot id if the committed view has the same.
   BootId view_boot_id = BootId::None;
-  bool has_hash_mismatch = false;  // D4: the sender's log may be that of the wrong version.
+  bool has_hash_mismatch = false;  // RaftState::has_unlogged_mismatch of the sender.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.commit_index, self.replicated_index,

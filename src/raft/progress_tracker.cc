@@ -209,12 +209,6 @@ bool ProgressTracker::has_absent_intact_voter() const {
   });
 }
 
-bool ProgressTracker::must_keep_cells(const FollowerLink& link) const {
-  const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
-  return has_hash_mismatch_ && link.is_voter && !is_excluded &&
-         (link.condition == CellCondition::Intact || link.condition == CellCondition::Unreadable);
-}
-
 bool ProgressTracker::has_successor() const {
   return absl::c_any_of(links_, [&](const FollowerLink& link) {
     return link.is_voter && link.node != environment_.node_id && is_available(link);
@@ -265,12 +259,12 @@ NodeId ProgressTracker::choose_intact_successor() const {
   return link != nullptr && link->condition == CellCondition::Intact ? link->node : NodeId::None;
 }
 
-NodeId ProgressTracker::choose_rebuild_source() const {
+NodeId ProgressTracker::choose_independent_successor() const {
   const auto source = absl::c_find_if(links_, [&](const FollowerLink& link) {
     return link.is_voter && link.node != environment_.node_id && is_ready(link) &&
            link.condition == CellCondition::Intact;
   });
-  return has_hash_mismatch_ && source != links_.end() ? source->node : choose_successor();
+  return source != links_.end() ? source->node : choose_successor();
 }
 
 bool ProgressTracker::is_snapshot_urgent(NodeId receiver) const {

@@ -62,11 +62,6 @@ class ProgressTracker {
   [[nodiscard]] bool is_undamaged_candidate(const FollowerLink& link) const;
   // D4: a voter with intact cells does not follow the log, so more entries may cost it those cells.
   [[nodiscard]] bool has_absent_intact_voter() const;
-  void set_hash_mismatch(bool has_conflict) { has_hash_mismatch_ = has_conflict; }
-  [[nodiscard]] bool has_hash_mismatch() const { return has_hash_mismatch_; }
-  // D4: the member may hold one of the two versions between which an operator must choose, so
-  // no snapshot may erase them.
-  [[nodiscard]] bool must_keep_cells(const FollowerLink& link) const;
   // Another voter is able to take over.
   [[nodiscard]] bool has_successor() const;
   [[nodiscard]] bool has_progressing_rebuild() const;
@@ -76,9 +71,8 @@ class ProgressTracker {
   [[nodiscard]] NodeId choose_successor() const;
   // D4: the same, but None if its cells are unconfirmed. Only a failure lets such a replica lead.
   [[nodiscard]] NodeId choose_intact_successor() const;
-  // D4: the successor that will send this leader a snapshot. In a conflict, an intact voter comes
-  // first even if it is unfit or not placed, since an unconfirmed one may be a copy of this leader.
-  [[nodiscard]] NodeId choose_rebuild_source() const;
+  // Like choose_successor, but an intact voter comes first even if it is unfit or not placed.
+  [[nodiscard]] NodeId choose_independent_successor() const;
   // The voters that need no snapshot are no quorum, and receiver is the one selected to add to
   // them.
   [[nodiscard]] bool is_snapshot_urgent(NodeId receiver) const;
@@ -94,7 +88,6 @@ class ProgressTracker {
   const RaftState& state_;
   std::vector<FollowerLink> links_;
   std::size_t voter_count_ = 0;
-  bool has_hash_mismatch_ = false;
   bool is_out_of_space_ = false;
   bool lacks_outcome_space_ = false;
   std::uint64_t max_pending_bytes_ = 0;

@@ -103,7 +103,7 @@ Append RaftLeader::make_header() const {
           .view_index = view_index,
           .pending_view = state_.has_pending_view() ? state_.get_log().get_entry(view_index)
                                                     : std::string_view(),
-          .has_hash_mismatch = progress_.has_hash_mismatch()};
+          .has_hash_mismatch = state_.has_unlogged_mismatch()};
 }
 
 LogIndex RaftLeader::get_send_limit() const {
@@ -273,9 +273,10 @@ RaftEvents RaftLeader::run_timers() {
     }
   }
   if (is_serving()) {
-    if (auto members = is_paused() || omits_view_ ? std::nullopt
-                                                  : plan_next_view(environment_, state_, progress_,
-                                                                   is_placement_current_)) {
+    if (auto members = is_paused() || omits_view_
+                           ? std::nullopt
+                           : plan_next_view(environment_, state_, progress_, is_placement_current_,
+                                            are_voters_frozen_)) {
       COVER_BRANCH("view_changed");
       append_view(std::move(*members));
     }

@@ -79,6 +79,8 @@ class RaftLeader {
   // term.
   void confirm_placement() { is_placement_current_ = true; }
   [[nodiscard]] bool is_placement_current() const { return is_placement_current_; }
+  // While is_frozen, no learner is promoted and no voter is removed.
+  void freeze_voters(bool is_frozen) { are_voters_frozen_ = is_frozen; }
 
   // V13: appends a view with the same members, whose commit proves that no later leader preceded
   // this call. Precondition: is_serving(), !is_paused(), !omits_view(), and no view is pending.
@@ -137,6 +139,7 @@ class RaftLeader {
   NodeId transfer_target_ = NodeId::None;
   bool is_paused_by_operator_ = false;
   bool is_placement_current_ = false;
+  bool are_voters_frozen_ = false;
   ProgressTracker progress_;
   std::optional<Throttle> throttle_;
   std::vector<Vote> votes_;

@@ -128,9 +128,10 @@ class RaftState {
   // D2: a replica whose state machine is damaged keeps its log and its vote, but avoids leading.
   [[nodiscard]] CellCondition get_condition() const { return condition_; }
   void set_condition(CellCondition condition) { condition_ = condition; }
-  // D4: this replica knows of a conflict, so its log may be that of the wrong version.
-  [[nodiscard]] bool has_hash_mismatch() const { return has_hash_mismatch_; }
-  void set_hash_mismatch(bool has_conflict) { has_hash_mismatch_ = has_conflict; }
+  // Entries from before cluster version 4 have no checksum, so a replica that has known of a
+  // conflict since then must tell every receiver of its entries (D4).
+  [[nodiscard]] bool has_unlogged_mismatch() const { return has_unlogged_mismatch_; }
+  void set_unlogged_mismatch(bool has_mismatch) { has_unlogged_mismatch_ = has_mismatch; }
   // True while a snapshot is about to replace the log, which must not change or be voted with.
   [[nodiscard]] bool is_frozen() const { return is_frozen_; }
   // Lasts until reset_log.
@@ -154,7 +155,7 @@ class RaftState {
   LogIndex commit_index_ = 0;  // Invariant: between the log's base index and its last index.
   NodeId leader_node_ = NodeId::None;
   CellCondition condition_ = CellCondition::Intact;
-  bool has_hash_mismatch_ = false;
+  bool has_unlogged_mismatch_ = false;
   bool is_frozen_ = false;
   bool is_vouched_ = false;  // In this process.
   std::map<NodeId, Term> log_conflicts_;

@@ -142,9 +142,7 @@ void add_damage_metrics(MetricList& list, const Node& node) {
     if (!replica->get_raft_state().is_inactive()) {
       damaged_count += replica->get_integrity().has_damage() ? 1 : 0;
       conflict_count +=
-          replica->get_leader() == nullptr || replica->get_leader()->get_hash_mismatch().empty()
-              ? 0
-              : 1;
+          replica->get_leader() != nullptr && replica->get_committed_mismatch().is_set() ? 1 : 0;
       scrub_time_ms =
           std::min(scrub_time_ms.value_or(INT64_MAX), replica->get_integrity().get_scrub_time_ms());
     }

@@ -37,12 +37,14 @@ constexpr std::size_t live_slice_count = 16;
 }  // namespace
 
 ChangePublisher::ChangePublisher(const ShardEnvironment& environment, const RaftState& raft,
-                                 RaftLeader& leader, const ShardState& state, ReplyQueue& replies,
+                                 RaftLeader& leader, const ShardState& state,
+                                 const Executor& executor, ReplyQueue& replies,
                                  ExpiryScanner& expiry_scanner, LogRetention& retention)
     : environment_(environment),
       raft_(raft),
       leader_(leader),
       state_(state),
+      executor_(executor),
       replies_(replies),
       expiry_scanner_(expiry_scanner),
       retention_(retention),
@@ -153,7 +155,12 @@ bool ChangePublisher::resume_stream(Stream& stream) {
   if (stream.sent_index == 0 || stream.sent_index >= published_index_) {
     return true;
   }
-  if (stream.sent_index < raft_.get_log().get_base_index()) {
+  // The earlier entries of a record that differs may be those of a wrong version (D4).
+  const auto is_disputed = [&](std::string_view key) {
+    return executor_.get_hash_mismatch().may_differ(key);
+  };
+  if (stream.sent_index < raft_.get_log().get_base_index() ||
+      std::ranges::any_of(stream.keys, is_disputed)) {
     COVER_BRANCH("Z3_gap_reported");
     ++environment_.counters.subscription_gaps;
     return false;

@@ -21,8 +21,8 @@ namespace tandemkv {
 class ChangePublisher {
  public:
   ChangePublisher(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-                  const ShardState& state, ReplyQueue& replies, ExpiryScanner& expiry_scanner,
-                  LogRetention& retention);
+                  const ShardState& state, const Executor& executor, ReplyQueue& replies,
+                  ExpiryScanner& expiry_scanner, LogRetention& retention);
   ChangePublisher(const ChangePublisher&) = delete;
   ChangePublisher& operator=(const ChangePublisher&) = delete;
   ~ChangePublisher();
@@ -92,6 +92,7 @@ class ChangePublisher {
   const RaftState& raft_;
   RaftLeader& leader_;
   const ShardState& state_;
+  const Executor& executor_;
   ReplyQueue& replies_;
   ExpiryScanner& expiry_scanner_;
   LogRetention& retention_;

@@ -24,7 +24,8 @@ struct SnapshotChunk {
   std::uint64_t total_bytes = 0;  // An estimate of the disk space of the whole snapshot.
   bool is_optional = false;
   bool may_discard_cells = false;  // A majority of the voters has the shard without the receiver.
-  bool has_hash_mismatch = false;  // D4: the sender's cells are one of the versions that differ.
+  bool has_hash_mismatch = false;  // RaftState::has_unlogged_mismatch of the sender.
+  LogIndex confirmed_index = 0;    // CellIntegrity::get_confirmed_index of the sender.
 
   [[nodiscard]] SnapshotPriority get_priority() const {
     return is_urgent     ? SnapshotPriority::Urgent
@@ -36,6 +37,7 @@ struct SnapshotChunk {
           self.newest_cell_index, self.is_urgent);
     visit.visit_added(self.total_bytes, self.is_optional, self.may_discard_cells);
     visit.visit_added(self.has_hash_mismatch);
+    visit.visit_added_if(self.confirmed_index != 0, self.confirmed_index);
   }
 };
 

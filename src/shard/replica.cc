@@ -5,23 +5,6 @@
 #include "common/instrumentation.h"
 
 namespace tandemkv {
-namespace {
-
-bool has_missing_write(const Log& log, const EntryRun& run) {
-  Position position{run.term, run.previous.index};
-  for (Decoder decoder(run.entries); !decoder.is_at_end();) {
-    std::string_view encoded_entry;
-    decoder(encoded_entry);
-    ++position.index;
-    const auto entry = decode_trusted<Entry>(encoded_entry);
-    if ((entry.has_request() || !entry.effects.empty()) && !log.has_position(position)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-}  // namespace
 
 Replica::Replica(const ShardEnvironment& environment, ShardId shard,
                  const std::vector<NodeId>& initial_voters, std::size_t& node_log_bytes)
@@ -103,8 +86,7 @@ void Replica::handle_events(RaftEvents events) {
     apply_entries();
     state_.apply_effect_slice(SIZE_MAX);
     leader_ = std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_,
-                                            witness_, retention_, integrity_.get_hash_mismatch());
-    leader_->set_hash_mismatch(integrity_.get_hash_mismatch());
+                                            witness_, retention_, integrity_);
   }
   if (events.has_committed && (leader_ || has_full_batch())) {
     apply_entries();
@@ -176,14 +158,8 @@ void Replica::erase_state() {
 }
 
 void Replica::handle_message(NodeId sender, const Append& message) {
-  if (message.term >= get_term()) {
-    has_leader_conflict_ = message.has_hash_mismatch;
-  }
-  // D4: the sender has received the entries of earlier terms as a follower, perhaps with the
-  // defect.
-  if (message.has_hash_mismatch && message.term >= get_term() && message.run.term < message.term &&
-      has_missing_write(get_raft_state().get_log(), message.run)) [[unlikely]] {
-    integrity_.record_disputed_entries(environment_.node_id);
+  if (message.has_hash_mismatch && message.term >= get_term()) [[unlikely]] {
+    integrity_.record_disputed_run(sender, message.term, message.run);
   }
   received_bytes_ += message.run.entries.size();
   handle_events(raft_.handle_message(
@@ -215,7 +191,7 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
     return;
   }
   if (message.has_hash_mismatch) {
-    integrity_.record_disputed_copy(environment_.node_id);
+    integrity_.record_unlogged_mismatch(sender);
   }
   if (snapshot_receiver_ && snapshot_receiver_->get_transfer_id() < message.transfer_id) {
     end_snapshot_reception();
@@ -229,6 +205,9 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
     environment_.peers.send_message(
         sender, SnapshotReply{message.shard, message.term, message.transfer_id, 0, lacks_space});
   } else if (snapshot_receiver_->handle_chunk(message)) {
+    if (get_raft_state().is_frozen() && message.confirmed_index != 0) {
+      integrity_.inherit_confirmation(message.confirmed_index);
+    }
     end_snapshot_reception();
   }
 }
@@ -278,16 +257,9 @@ SlowReason Replica::record_request(const ClientRequest& request, Operations oper
   if (leader_) {
     return SlowReason::OldView;  // The leader's own witness decides when it executes (S2).
   }
-  // D4: a replay would evaluate the request on one version, and overwrite the others.
-  if (const HashMismatch& conflict = integrity_.get_hash_mismatch();
-      !conflict.description.empty() &&
-      std::ranges::any_of(operations, [&](const Operation& operation) {
-        return conflict.may_differ(operation.key);
-      })) [[unlikely]] {
+  // A replay would evaluate the request on one version, and overwrite the others (D4).
+  if (integrity_.get_unlogged_mismatch().may_differ(operations)) [[unlikely]] {
     return SlowReason::Unverified;
-  }
-  if (has_leader_conflict_ && integrity_.get_hash_mismatch().description.empty()) [[unlikely]] {
-    return SlowReason::Unverified;  // It has missed the verdict, which names those records.
   }
   const RaftState& raft = raft_.get_state();
   const SlowReason reason =
@@ -370,6 +342,10 @@ void Replica::report_stale_records() {
 }
 
 void Replica::run_timers() {
+  if (leader_) {
+    // A new voter would be a copy of one version, and a removal may erase another (D4).
+    raft_.get_leader()->freeze_voters(get_hash_mismatch().is_set());
+  }
   handle_events(raft_.run_timers());
   const Instant now = environment_.clock.get_time();
   const bool is_report_due = now >= next_report_time_;

@@ -67,6 +67,14 @@ class Replica {
   [[nodiscard]] ShardCells& get_cells() { return cells_; }
   [[nodiscard]] CellIntegrity& get_integrity() { return integrity_; }
   [[nodiscard]] const CellIntegrity& get_integrity() const { return integrity_; }
+  // The records of which this replica may have a wrong version (D4).
+  [[nodiscard]] const HashMismatch& get_hash_mismatch() const {
+    return integrity_.get_hash_mismatch(leader_ ? leader_->get_latest() : state_.get_committed());
+  }
+  // Likewise, but without a pending entry, which a failover could still lose.
+  [[nodiscard]] const HashMismatch& get_committed_mismatch() const {
+    return integrity_.get_hash_mismatch(state_.get_committed());
+  }
   [[nodiscard]] const Witness& get_witness() const { return witness_; }
   // The requests that it has received as a leader.
   [[nodiscard]] std::uint64_t get_request_count() const { return request_count_; }
@@ -106,8 +114,7 @@ class Replica {
   std::size_t received_bytes_ = 0;  // Of entries, since apply_entries last ran.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   LogIndex previous_tick_commit_index_ = 0;
-  bool has_progress_ = false;         // Between the last two ticks.
-  bool has_leader_conflict_ = false;  // D4: Append::has_hash_mismatch of the last Append.
+  bool has_progress_ = false;  // Between the last two ticks.
   Instant next_report_time_;
   AgeTimer lock_timer_;
   LockResolver lock_resolver_;  // For a follower.

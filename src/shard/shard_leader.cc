@@ -12,11 +12,11 @@ namespace tandemkv {
 
 ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& raft,
                          RaftLeader& leader, ShardState& state, Witness& witness,
-                         LogRetention& retention, const HashMismatch& conflict)
+                         LogRetention& retention, const CellIntegrity& integrity)
     : environment_(environment),
       raft_(raft),
       leader_(leader),
-      executor_(environment, raft, leader, state),
+      executor_(environment, raft, leader, state, integrity),
       queues_(environment.clock, environment.memory_budget),
       sliced_requests_(environment, raft.get_shard(), executor_, queues_),
       replies_(environment, raft, leader, state),
@@ -24,18 +24,18 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       rules_(environment, raft, leader, state, witness, executor_, queues_, replies_, gate_,
              [this, &state, &retention](const Attempt& attempt) {
                if (!publisher_) {
-                 publisher_ = std::make_unique<ChangePublisher>(
-                     environment_, raft_, leader_, state, replies_, expiry_scanner_, retention);
+                 publisher_ = std::make_unique<ChangePublisher>(environment_, raft_, leader_, state,
+                                                                executor_, replies_,
+                                                                expiry_scanner_, retention);
                }
                publisher_->handle_request(attempt.connection, attempt.request);
              }),
       maintenance_(environment, raft, executor_),
       expiry_scanner_(environment, raft.get_shard(), executor_),
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
-      snapshot_transfers_(environment, raft, leader, state),
+      snapshot_transfers_(environment, raft, leader, state, integrity),
       unreplayed_(raft, leader, executor_, replies_, gate_),
-      replay_(environment, raft, executor_, gate_, leader.get_progress(), leader.get_votes(),
-              conflict) {
+      replay_(environment, raft, executor_, gate_, leader.get_progress(), leader.get_votes()) {
   leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
   replay_.replay_requests([this] { finish_replay(); });
   leader.flush_log();
@@ -193,7 +193,7 @@ bool ShardLeader::is_expiry_due() const {
       raft_.get_condition() == CellCondition::Unreadable && environment_.replica_count == 1;
   return expiry_scanner_.is_due() && leader_.is_serving() && !leader_.is_paused() &&
          (!is_damaged(raft_.get_condition()) || is_unreadable_sole_replica) &&
-         get_hash_mismatch().empty() && !leader_.omits_view();
+         !executor_.get_hash_mismatch().is_set() && !leader_.omits_view();
 }
 
 void ShardLeader::handle_commit() {
@@ -237,7 +237,7 @@ void ShardLeader::run_timers() {
     replay_.replay_readable_requests(unreplayed_);
   }
   replay_.resume_requests();
-  snapshot_transfers_.run_timers();
+  snapshot_transfers_.run_timers(/*is_disputed=*/executor_.get_hash_mismatch().is_set());
   sliced_requests_.run_timers();
   key_scanner_.run_timers();
   rules_.run_timers();
@@ -272,6 +272,7 @@ void ShardLeader::run_timers() {
   run_ready_waiters();
   if (leader_.is_serving() && !leader_.is_paused()) {
     log_own_boot_id();  // The cluster version may have risen in this term.
+    log_unlogged_mismatch();
     maintenance_.run_timers(/*may_expire_clients=*/!leader_.omits_view());
   }
   if (is_expiry_due()) {
@@ -298,6 +299,24 @@ LogIndex ShardLeader::append_marker(std::string_view label) {
   executor_.append_entry({.kind = EntryKind::Marker, .detail = label});
   leader_.expedite_commit(raft_.get_log().get_last_index());
   return raft_.get_log().get_last_index();
+}
+
+void ShardLeader::append_hash_mismatch(const HashMismatch& mismatch) {
+  executor_.append_entry({.kind = EntryKind::HashMismatch, .detail = encode_to_string(mismatch)});
+  leader_.expedite_commit(raft_.get_log().get_last_index());
+  leader_.announce_commit(raft_.get_log().get_last_index());
+}
+
+// A conflict from before cluster version 4 is known only to some replicas. Its entry follows the
+// view, so it makes no replay skip a write of an earlier view.
+void ShardLeader::log_unlogged_mismatch() {
+  const HashMismatch& logged = get_latest().get_hash_mismatch();
+  if (executor_.get_hash_mismatch().is_set() && !logged.is_set() &&
+      environment_.has_cluster_version(4)) [[unlikely]] {
+    HashMismatch mismatch = executor_.get_hash_mismatch();
+    mismatch.marker_index = raft_.get_log().get_last_index();
+    append_hash_mismatch(mismatch);
+  }
 }
 
 }  // namespace tandemkv

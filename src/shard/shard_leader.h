@@ -19,7 +19,7 @@ class ShardLeader {
   // Starts the failover (F2, F3). Precondition: state has applied every committed entry.
   ShardLeader(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
               ShardState& state, Witness& witness, LogRetention& retention,
-              const HashMismatch& conflict);
+              const CellIntegrity& integrity);
   ~ShardLeader();
 
   // As Replica::handle_request, for the leader's own term.
@@ -57,13 +57,8 @@ class ShardLeader {
   void pause_writes(Duration duration);
   // See MarkerListener. Precondition: the leader serves. Returns the entry's index.
   LogIndex append_marker(std::string_view label);
-
-  // See RequestGate.
-  [[nodiscard]] const std::string& get_hash_mismatch() const { return gate_.get_hash_mismatch(); }
-  void set_hash_mismatch(HashMismatch conflict) {
-    leader_.get_progress().set_hash_mismatch(!conflict.description.empty());
-    gate_.set_hash_mismatch(std::move(conflict));
-  }
+  // Replaces the shard's mismatch. Precondition: the leader serves, at cluster version 4.
+  void append_hash_mismatch(const HashMismatch& mismatch);
 
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
   [[nodiscard]] std::size_t get_unreplayed_count() const { return unreplayed_.get_count(); }
@@ -75,6 +70,7 @@ class ShardLeader {
  private:
   void log_own_boot_id();
   void finish_replay();
+  void log_unlogged_mismatch();
   void run_timed_attempt(Attempt& attempt);
   [[nodiscard]] bool is_expiry_due() const;
   Waiter* pop_ready_waiter();

@@ -50,9 +50,18 @@ void DamageHandler::mark_outvoted_replica(Replica& replica) {
                "its state hash differs from that of the other replicas");
 }
 
-void DamageHandler::confirm_replica(Replica& replica, std::int64_t scrub_time_ms) {
-  replica.get_integrity().record_confirmation(scrub_time_ms);
-  write_diverged_generation(replica, 0);
+// An unlogged conflict ends last, so that no crash leaves an outvoted replica without either mark.
+void DamageHandler::apply_verdict(Replica& replica, const ScrubRequest& verdict, std::uint64_t hash,
+                                  LogIndex marker_index) {
+  const bool is_agreed = !verdict.hash_mismatch.is_set();
+  if (is_agreed && hash == verdict.agreed_hash) {
+    COVER_BRANCH("D3_replica_confirmed");
+    replica.get_integrity().record_confirmation(verdict.verdict_time_ms, marker_index);
+    write_diverged_generation(replica, 0);
+  } else if (is_agreed) {
+    mark_outvoted_replica(replica);
+  }
+  replica.get_integrity().apply_unlogged_verdict(verdict.hash_mismatch, verdict.has_all_members);
 }
 
 void DamageHandler::recover_divergence(Replica& replica) {

@@ -6,6 +6,7 @@
 
 #include "worker/checkpointer.h"
 #include "worker/replica_set.h"
+#include "worker/scrub_messages.h"
 
 namespace tandemkv {
 
@@ -19,8 +20,9 @@ class DamageHandler {
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
   // D3: its hash is not the agreed one.
   void mark_outvoted_replica(Replica& replica);
-  // D3: its hash is the agreed one.
-  static void confirm_replica(Replica& replica, std::int64_t scrub_time_ms);
+  // hash is that of the replica's present generation at marker_index (D3).
+  void apply_verdict(Replica& replica, const ScrubRequest& verdict, std::uint64_t hash,
+                     LogIndex marker_index);
   // Restores a divergence that only the WAL has. Precondition: the store accepts batches.
   static void recover_divergence(Replica& replica);
   // Returns true once after metadata was unreadable. The caller then stores its map again.

@@ -194,7 +194,7 @@ void HistoryReader::add_shard(Job& job, const Replica& replica, const ChangeCurs
       (match == AnchorMatch::Unknown && is_confirmed_leader(replica, cursor))) {
     COVER_BRANCH("L3_cursor_of_other_log");
     job.page.replaced_shards.push_back(cursor.shard);
-  } else if (is_disputed(replica.get_integrity().get_hash_mismatch(), job.filter) ||
+  } else if (is_disputed(replica.get_hash_mismatch(), job.filter) ||
              (match == AnchorMatch::Unknown &&
               cursor.next_index <= replica.get_raft_state().get_commit_index())) {
     job.page.withheld_shards.push_back(cursor.shard);

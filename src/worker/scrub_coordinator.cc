@@ -60,6 +60,46 @@ bool has_independent_majority(const ScrubReplies& replies, std::uint64_t hash,
   return tally.find_agreed_hash(member_count) == hash;
 }
 
+std::optional<std::uint64_t> find_agreed_hash(const ScrubReplies& replies,
+                                              std::size_t member_count) {
+  HashTally tally;
+  for (const auto& [node, reply] : replies) {
+    tally.add_hash(reply.hash, reply.condition == CellCondition::Intact);
+  }
+  const std::optional<std::uint64_t> hash = tally.find_agreed_hash(member_count);
+  return hash && has_independent_majority(replies, *hash, member_count) ? hash : std::nullopt;
+}
+
+// A diverged replica already knows that its cells are wrong, or discarded (W4).
+bool has_unknown_difference(const ScrubReplies& replies, std::optional<std::uint64_t> agreed_hash) {
+  HashTally tally;
+  if (agreed_hash) {
+    tally.add_hash(*agreed_hash, /*is_intact=*/false);
+  }
+  for (const auto& [node, reply] : replies) {
+    if (reply.condition != CellCondition::Diverged) {
+      tally.add_hash(reply.hash, /*is_intact=*/false);
+    }
+  }
+  return tally.has_difference();
+}
+
+// The log records a difference even if a majority agrees, since the outvoted replica may never get
+// its verdict. It lasts until a scrub has covered every member, also those that were absent (D4).
+void log_difference(Replica& replica, const HashMismatch& difference, bool is_agreed,
+                    bool has_all_members) {
+  ShardLeader& leader = *replica.get_leader();
+  HashMismatch mismatch = leader.get_latest().get_hash_mismatch();
+  if (difference.is_set()) {
+    mismatch = mismatch.is_set() ? mismatch : replica.get_hash_mismatch();
+    mismatch.apply_verdict(difference, has_all_members);
+    leader.append_hash_mismatch(mismatch);
+  } else if (mismatch.is_set() && is_agreed && has_all_members) {
+    COVER_BRANCH("D4_mismatch_ended");
+    leader.append_hash_mismatch({});
+  }
+}
+
 // D4: a move waits for this scrub, and may be meant to relieve a slow disk. The hash of its source
 // cannot change a verdict on which all others agree, among them two intact replicas.
 void omit_departing_member(const Replica& replica, ScrubReplies& replies) {
@@ -117,11 +157,13 @@ bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
   const auto count_members = [&](CellCondition condition) {
     return std::ranges::count(conditions, condition, &Conditions::value_type::second);
   };
-  return (count_members(CellCondition::Unconfirmed) > 0 ||
-          !replica.get_leader()->get_hash_mismatch().empty() ||
+  const std::ptrdiff_t member_count = std::ssize(leader.get_progress().get_links());
+  const bool may_end_mismatch = replica.get_leader()->get_latest().get_hash_mismatch().is_set() &&
+                                count_members(CellCondition::Intact) == member_count;
+  return (count_members(CellCondition::Unconfirmed) > 0 || replica.get_hash_mismatch().is_set() ||
+          may_end_mismatch ||
           (replica.get_integrity().has_damage() && !leader.get_progress().has_successor())) &&
-         (count_members(CellCondition::Intact) >= 2 ||
-          conditions.size() == leader.get_progress().get_links().size());
+         (count_members(CellCondition::Intact) >= 2 || std::ssize(conditions) == member_count);
 }
 
 bool ScrubCoordinator::is_awaited_by_move(const Replica& replica) const {
@@ -189,7 +231,12 @@ void ScrubCoordinator::start_next_scrub() {
 
 void ScrubCoordinator::send_requests(const Scrub& scrub) {
   for (const auto& [node, reply] : scrub.replies) {
-    environment_.peers.send_after_sync(node, scrub.request);
+    // A verdict must precede the handover of an outvoted leader, whose successor needs it.
+    if (scrub.request.has_verdict && node != environment_.node_id) {
+      environment_.peers.send_message(node, scrub.request);
+    } else {
+      environment_.peers.send_after_sync(node, scrub.request);
+    }
   }
 }
 
@@ -213,7 +260,7 @@ void ScrubCoordinator::advance_scrub() {
     return;
   }
   Scrub& scrub = *scrub_;
-  const Replica& replica = *replicas_.find_replica(scrub.request.shard);
+  Replica& replica = *replicas_.find_replica(scrub.request.shard);
   RaftLeader* const leader = replica.get_raft_leader();
   if (leader == nullptr || leader->get_term() != scrub.request.id.term) {
     scrub_.reset();
@@ -234,28 +281,14 @@ void ScrubCoordinator::advance_scrub() {
   if (has_failed || scrub.replies.empty()) {
     scrub_.reset();
     next_timer_time_ = {};
-  } else if (!scrub.has_marker && have_all_reached(ScrubStage::AwaitingMarker) &&
+  } else if (scrub.marker_index == 0 && have_all_reached(ScrubStage::AwaitingMarker) &&
              !leader->is_paused()) {
-    scrub.has_marker = true;
-    leader->announce_commit(
-        replica.get_leader()->append_marker(scrub.request.id.get_marker_label()));
+    scrub.marker_index = replica.get_leader()->append_marker(scrub.request.id.get_marker_label());
+    leader->announce_commit(scrub.marker_index);
   }
 }
 
-bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
-  RaftLeader& leader = *replica.get_raft_leader();
-  HashTally tally;
-  // The cells of a diverged replica are known to be wrong, or discarded (W4).
-  HashTally disputed_versions;
-  for (const auto& [node, reply] : scrub.replies) {
-    tally.add_hash(reply.hash, reply.condition == CellCondition::Intact);
-    if (reply.condition != CellCondition::Diverged) {
-      disputed_versions.add_hash(reply.hash, /*is_intact=*/false);
-    }
-  }
-  const std::size_t member_count = leader.get_progress().get_links().size();
-  const std::optional<std::uint64_t> hash = tally.find_agreed_hash(member_count);
-  const bool is_agreed = hash && has_independent_majority(scrub.replies, *hash, member_count);
+void ScrubCoordinator::schedule_retry(const Scrub& scrub, bool is_agreed) {
   History& history = histories_[scrub.request.shard];
   // The shortest delay lets the followers report their new conditions.
   history.retry_delay = is_agreed || history.failed_conditions != scrub.conditions
@@ -263,33 +296,42 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, const Replica& replica) {
                             : std::min(2 * history.retry_delay, max_retry_delay);
   history.retry_time = environment_.clock.get_time() + history.retry_delay;
   history.failed_conditions = is_agreed ? std::nullopt : std::optional(scrub.conditions);
-  if (is_agreed) {
-    scrub.request.agreed_hash = *hash;
-    scrub.request.verdict_time_ms = environment_.clock.get_wall_time_ms();
-  } else if (disputed_versions.has_difference()) {
+}
+
+bool ScrubCoordinator::choose_verdict(Scrub& scrub, Replica& replica) {
+  const std::size_t member_count = replica.get_raft_leader()->get_progress().get_links().size();
+  const std::optional<std::uint64_t> agreed_hash = find_agreed_hash(scrub.replies, member_count);
+  schedule_retry(scrub, agreed_hash.has_value());
+  ScrubRequest& verdict = scrub.request;
+  verdict.has_all_members = scrub.replies.size() == member_count;
+  HashMismatch difference;
+  if (has_unknown_difference(scrub.replies, agreed_hash)) {
+    difference = {describe_conflict(scrub.replies), list_agreed_buckets(scrub.replies),
+                  scrub.marker_index};
+  }
+  const bool can_log = environment_.has_cluster_version(4);
+  if (can_log) {
+    log_difference(replica, difference, agreed_hash.has_value(), verdict.has_all_members);
+  }
+  if (agreed_hash) {
+    verdict.agreed_hash = *agreed_hash;
+    verdict.verdict_time_ms = environment_.clock.get_wall_time_ms();
+  } else if (difference.is_set()) {
     COVER_BRANCH("D4_replicas_conflict");
     spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
-                  scrub.request.shard);
-    scrub.request.hash_mismatch = {describe_conflict(scrub.replies),
-                                   list_agreed_buckets(scrub.replies)};
-  } else {
+                  verdict.shard);
+    verdict.hash_mismatch = can_log ? HashMismatch() : difference;
+  }
+  verdict.has_verdict = agreed_hash || verdict.hash_mismatch.is_set();
+  if (!verdict.has_verdict) {
     return false;
   }
-  scrub.request.has_verdict = true;
-  scrub.request.has_all_members = scrub.replies.size() == member_count;
-  // The leader answers from its own cells, so they must be among those that agree.
-  HashMismatch conflict = replica.get_integrity().get_hash_mismatch();
-  conflict.apply_verdict(scrub.request.hash_mismatch, scrub.request.has_all_members);
+  // The leader's own copy of the verdict arrives only after a sync of the WAL.
   const auto own_reply = scrub.replies.find(environment_.node_id);
-  const bool has_own_hash = own_reply != scrub.replies.end();
-  if (!has_own_hash) {
-    conflict.agreed_buckets.clear();
-  } else if (is_agreed && own_reply->second.hash != scrub.request.agreed_hash) {
-    // Its own verdict arrives only after a sync of the WAL.
-    damage_handler_.mark_outvoted_replica(*replicas_.find_replica(replica.get_shard()));
-  }
-  if (has_own_hash || !is_agreed) {
-    replica.get_leader()->set_hash_mismatch(std::move(conflict));
+  if (own_reply != scrub.replies.end()) {
+    damage_handler_.apply_verdict(replica, verdict, own_reply->second.hash, scrub.marker_index);
+  } else if (!agreed_hash) {
+    replica.get_integrity().apply_unlogged_verdict(verdict.hash_mismatch, false);
   }
   send_requests(scrub);
   return true;

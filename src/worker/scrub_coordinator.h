@@ -29,9 +29,9 @@ class ScrubCoordinator {
   using Conditions = std::map<NodeId, CellCondition>;
   struct Scrub {
     ScrubRequest request;
-    Conditions conditions;  // At the start.
-    ScrubReplies replies;   // The latest of each replica that still takes part.
-    bool has_marker = false;
+    Conditions conditions;      // At the start.
+    ScrubReplies replies;       // The latest of each replica that still takes part.
+    LogIndex marker_index = 0;  // 0 until the marker is appended.
     bool is_awaited_by_move = false;
   };
   // Of a shard that this node has scrubbed.
@@ -53,7 +53,8 @@ class ScrubCoordinator {
   void start_next_scrub();
   void advance_scrub();
   // Returns false if there is no verdict.
-  bool choose_verdict(Scrub& scrub, const Replica& replica);
+  bool choose_verdict(Scrub& scrub, Replica& replica);
+  void schedule_retry(const Scrub& scrub, bool is_agreed);
   void send_requests(const Scrub& scrub);
 
   const ShardEnvironment& environment_;

@@ -32,7 +32,8 @@ struct ScrubRequest {
   bool has_verdict = false;  // Without one, the receiver joins the scrub and reports its stage.
   std::uint64_t agreed_hash = 0;
   std::int64_t verdict_time_ms = 0;
-  HashMismatch hash_mismatch;    // Set if the verdict is that the hashes differ and none is agreed.
+  // Only before cluster version 4: set if the hashes differ and none is agreed.
+  HashMismatch hash_mismatch;
   bool has_all_members = false;  // Each member has answered with a hash.
 
   static void visit_fields(auto& self, auto& visit) {

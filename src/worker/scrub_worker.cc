@@ -1,6 +1,5 @@
 #include "worker/scrub_worker.h"
 
-#include "common/instrumentation.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -32,7 +31,7 @@ void ScrubWorker::handle_request(NodeId sender, const ScrubRequest& request) {
   // The hash says nothing about the cells of a snapshot that was installed meanwhile.
   const bool is_current = job.replica->get_state().get_generation() == job.generation;
   if (is_current && request.has_verdict && job.reply.stage == ScrubStage::Hashed) {
-    apply_verdict(job, request);
+    damage_handler_.apply_verdict(*job.replica, request, job.reply.hash, job.marker_index);
   }
   enter_stage(job, is_current && !request.has_verdict && !must_end(job) ? job.reply.stage
                                                                         : ScrubStage::Ended);
@@ -93,6 +92,7 @@ void ScrubWorker::handle_frozen_shard(const FrozenShard& frozen) {
   Job& job = jobs_.at(frozen.shard);
   if (frozen.is_exact && job.replica->get_state().get_generation() == job.generation) {
     job.hasher = std::make_shared<ShardHasher>(environment_.store, frozen);
+    job.marker_index = frozen.position.index;
   }
   enter_stage(job, job.hasher ? ScrubStage::Hashing : ScrubStage::Ended);
 }
@@ -143,18 +143,6 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
       enter_stage(item->second, ScrubStage::Hashed);
     }
   });
-}
-
-// The conflict ends last, so that no crash leaves an outvoted replica without either mark.
-void ScrubWorker::apply_verdict(Job& job, const ScrubRequest& request) {
-  const bool is_agreed = request.hash_mismatch.description.empty();
-  if (is_agreed && job.reply.hash == request.agreed_hash) {
-    COVER_BRANCH("D3_replica_confirmed");
-    DamageHandler::confirm_replica(*job.replica, request.verdict_time_ms);
-  } else if (is_agreed) {
-    damage_handler_.mark_outvoted_replica(*job.replica);
-  }
-  job.replica->get_integrity().apply_verdict(request.hash_mismatch, request.has_all_members);
 }
 
 }  // namespace tandemkv

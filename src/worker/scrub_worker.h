@@ -33,13 +33,13 @@ class ScrubWorker {
     DiskBudget initial_disk_budget;
     Instant expiry_time;
     std::shared_ptr<ShardHasher> hasher;  // In the stage Hashing.
+    LogIndex marker_index = 0;            // From that stage on.
   };
 
   void start_job(Replica& replica, NodeId leader, ScrubId id);
   [[nodiscard]] bool must_end(const Job& job) const;
   void enter_stage(Job& job, ScrubStage stage);
   void hash_next_chunk(const Job& job);
-  void apply_verdict(Job& job, const ScrubRequest& request);
 
   const ShardEnvironment& environment_;
   ReplicaSet& replicas_;

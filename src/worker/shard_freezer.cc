@@ -21,7 +21,7 @@ void ShardFreezer::handle_marker(ShardId shard, std::string_view label) {
                      state.get_committed(),
                      state.get_cache().get_generation_prefix(),
                      replica.get_integrity().get_condition(),
-                     !replica.get_integrity().get_hash_mismatch().description.empty()};
+                     replica.get_hash_mismatch().is_set()};
   auto handle_snapshot = [handler = subscriber->second, frozen = std::move(frozen)](
                              std::shared_ptr<const StoreSnapshot> snapshot) mutable {
     frozen.snapshot = std::move(snapshot);

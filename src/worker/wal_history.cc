@@ -12,8 +12,7 @@ constexpr std::size_t max_index_entries = 64;
 // W2: no snapshot could replace these entries. A damaged leader sends none (D2), and in a conflict
 // it would erase one of the versions (D4).
 bool needs_unlimited_retention(const Replica& replica) {
-  const CellIntegrity& integrity = replica.get_integrity();
-  return integrity.has_damage() || !integrity.get_hash_mismatch().description.empty();
+  return replica.get_integrity().has_damage() || replica.get_hash_mismatch().is_set();
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/store_keys.h"
-#include "tests/simulator/scenario_fixture.h"
+#include "tests/simulator/damage_fixture.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -11,78 +11,13 @@ namespace {
 using enum Consistency;
 using testing::HasSubstr;
 
-CellCondition get_condition(const SimulatedNode& node, ShardId shard = first_shard) {
-  return node.find_replica(shard)->get_integrity().get_condition();
+// Makes the replica intact, but no evidence for its version. Precondition: it is in a conflict.
+void record_disputed_entries(SimulatedNode& node) {
+  CellIntegrity& integrity = node.find_replica(first_shard)->get_integrity();
+  integrity.record_damage(CellCondition::Unreadable);
+  integrity.record_complete_read();
+  ASSERT_TRUE(integrity.has_disputed_entries());
 }
-
-class DamageScenario : public ScenarioTest {
- protected:
-  DamageScenario() { options_.replica_count = 3; }
-
-  // Afterwards the field "owner" is in every store and in no cache.
-  void start_with_cold_record() {
-    start_cluster();
-    write_value("owner", "player:42");
-    for (SimulatedNode& node : cluster_->get_nodes()) {
-      complete_checkpoint(node);
-      restart_node(node);
-    }
-    cluster_->check_convergence(20s);
-  }
-  void complete_checkpoint(SimulatedNode& node) {
-    const std::uint64_t count = node.get_counters().checkpoints;
-    node.request_checkpoint();
-    wait_until("a checkpoint ends", [&] { return node.get_counters().checkpoints > count; });
-  }
-  static void restart_node(SimulatedNode& node) {
-    node.stop_process(Failure::ProcessCrash);
-    node.start_process();
-  }
-  static std::string get_owner_key(SimulatedNode& node) {
-    const std::string& prefix = node.get_state(first_shard).get_cache().get_generation_prefix();
-    return node.get_storage().list_keys(prefix).at(0);
-  }
-  static void damage_owner(SimulatedNode& node) {
-    node.get_storage().damage_key(get_owner_key(node));
-  }
-  void limit_retention() {
-    options_.settings.retained_log_bytes = 16 * kibibyte;
-    options_.settings.retained_wal_bytes = 128 * kibibyte;
-    options_.settings.wal_segment_bytes = 64 * kibibyte;
-  }
-  void write_beyond_retention(ShardId shard) {
-    const TestSession session = open_idle_session();
-    const std::string key = fmt::format("~{{{}}}", get_key(shard));
-    for (int count = 0; count < 60; ++count) {
-      const std::string value = std::to_string(count) + std::string(10000, 'x');
-      ASSERT_TRUE(execute_request(session, Request(Strong).set_field(key, "f", value)).is_ok());
-    }
-    for (SimulatedNode& node : cluster_->get_nodes()) {
-      if (node.is_running()) {
-        complete_checkpoint(node);
-      }
-    }
-    run_for(2s);
-  }
-  // Makes every replica read all of its cells.
-  void append_marker() {
-    SimulatedNode& leader = wait_for_leader();
-    leader.get_process().post_event(
-        [&] { leader.find_replica(first_shard)->get_leader()->append_marker("test"); });
-  }
-  void wait_for_condition(const SimulatedNode& node, CellCondition condition) {
-    wait_until("the condition changes", [&] { return get_condition(node) == condition; });
-  }
-  FilterId drop_snapshots() {
-    return filter_messages<SnapshotChunk>(FilterAction::Drop,
-                                          [](const Envelope&, const auto&) { return true; });
-  }
-  // Unlike open_session, it reads no record.
-  TestSession open_idle_session() {
-    SimulatedClient& client = cluster_->create_client({});
-    return {&client, client.open_session()};
-  }
-};
 
 TEST_F(DamageScenario, LeaderRedirectsUnreadableRecordAndIsRebuiltInOneShard) {
   options_.shard_count = 2;
@@ -491,6 +426,24 @@ TEST_F(DamageScenario, DivergedLeaderAnswersNothing) {
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "player:42");
 }
 
+// Unlike a scrub, an operator's declaration logs no mismatch.
+TEST_F(DamageScenario, LeaderThatIsDeclaredDivergedAnswersNothing) {
+  start_with_cold_record();
+  ASSERT_EQ(read_value("owner"), "player:42");
+  filter_messages<ShardSignal>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  wait_for_leader()
+      .find_replica(first_shard)
+      ->get_integrity()
+      .record_damage(CellCondition::Diverged);
+
+  const PendingReply reply = submit_request(open_idle_session(), make_get(Strong, "owner"));
+  run_for(100ms);
+  EXPECT_FALSE(reply->has_value());
+  get_network().end_faults();
+  EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "player:42");
+}
+
 TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingUntilThirdReturns) {
   options_.settings.scrub_interval = 1s;
   start_with_cold_record();
@@ -507,7 +460,9 @@ TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingUntilThirdReturns) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+// From cluster version 4 on, the conflict does not end for an outvoted replica.
 TEST_F(DamageScenario, OutvotedLeaderAnswersNothingBeforeItHasItsOwnVerdict) {
+  options_.cluster_version = 3;
   options_.settings.scrub_interval = 1s;
   start_with_cold_record();
   SimulatedNode& leader = wait_for_leader();
@@ -515,15 +470,12 @@ TEST_F(DamageScenario, OutvotedLeaderAnswersNothingBeforeItHasItsOwnVerdict) {
   restrict_elections(&leader);
   follower.stop_process(Failure::ProcessCrash);
   leader.get_storage().lose_key(get_owner_key(leader));
-  const auto has_conflict = [&] {
-    return !leader.get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
-  };
-  wait_until("the scrub has ended", has_conflict);
+  wait_until("the scrub has ended", [&] { return has_conflict(leader); });
   leader.get_storage().set_extra_latency(DiskOperation::WalWrite, 20ms);
   follower.start_process();
   // The writes keep a batch of the WAL open, behind whose sync the leader's verdict waits.
   SimulatedClient& client = *open_idle_session().client;
-  for (int step = 0; step < 10'000 && has_conflict(); ++step) {
+  for (int step = 0; step < 10'000 && has_conflict(leader); ++step) {
     submit_request({&client, client.open_session()},
                    Request(Causal).set_field(fmt::format("~other{}", step), "f", "v"));
     run_for(2ms);
@@ -534,8 +486,10 @@ TEST_F(DamageScenario, OutvotedLeaderAnswersNothingBeforeItHasItsOwnVerdict) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
-// The third replica gets the write from a log that may have had the defect of the leader's cells.
+// The third replica gets the write from a log that may have had the defect of the leader's cells,
+// since entries have no checksum before cluster version 4.
 TEST_F(DamageScenario, ReplicaThatCatchesUpDuringConflictOutvotesNoOther) {
+  options_.cluster_version = 3;
   options_.settings.scrub_interval = 1s;
   start_cluster();
   const std::array nodes{get_followers().front(), &wait_for_leader()};
@@ -547,20 +501,18 @@ TEST_F(DamageScenario, ReplicaThatCatchesUpDuringConflictOutvotesNoOther) {
   restart_node(*nodes[1]);
   wait_until("it leads", [&] { return nodes[0]->is_serving(first_shard); });
   nodes[1]->get_storage().lose_key(get_owner_key(*nodes[1]));
-  wait_until("the scrub has ended", [&] {
-    return !nodes[0]->get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
-  });
+  wait_until("the scrub has ended", [&] { return has_conflict(*nodes[0]); });
   const FilterId scrubs = filter_messages<ScrubRequest>(
       FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
   third.start_process();
   run_for(1s);
   restart_node(third);
-  EXPECT_TRUE(third.find_replica(first_shard)->get_integrity().get_hash_mismatch().may_differ("~"));
+  EXPECT_TRUE(third.find_replica(first_shard)->get_hash_mismatch().may_differ("~"));
   get_network().remove_filter(scrubs);
   get_network().remove_filter(votes);
   run_for(30s);
   // The same holds if the replica that differs has also taken such a write.
-  nodes[1]->find_replica(first_shard)->get_integrity().record_disputed_entries(nodes[1]->get_id());
+  record_disputed_entries(*nodes[1]);
   run_for(60s);
 
   EXPECT_EQ(nodes[1]->get_counters().damaged_replicas, 0);
@@ -609,9 +561,7 @@ TEST_F(DamageScenario, ReplicasThatDifferBesideSnapshotServeTheRecordsOnWhichThe
   follower.stop_process(Failure::PowerLoss);
   follower.get_storage().wipe_disk();
   follower.start_process();
-  wait_until("the scrub has ended", [&] {
-    return !leader.get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
-  });
+  wait_until("the scrub has ended", [&] { return has_conflict(leader); });
   get_network().remove_filter(filter);
 
   const TestSession session = open_idle_session();
@@ -628,8 +578,11 @@ TEST_F(DamageScenario, ReplicasThatDifferBesideSnapshotServeTheRecordsOnWhichThe
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
-class ConflictScenario : public DamageScenario {
+// The parameter is the cluster version. A conflict has a log entry only from version 4 on.
+class ConflictScenario : public DamageScenario, public testing::WithParamInterface<std::uint32_t> {
  protected:
+  ConflictScenario() { options_.cluster_version = GetParam(); }
+
   // Returns the follower that alone lacks "owner". The other one is a copy of the leader.
   SimulatedNode& start_with_conflict() {
     start_with_cold_record();
@@ -640,9 +593,7 @@ class ConflictScenario : public DamageScenario {
     followers[1]->stop_process(Failure::PowerLoss);
     followers[1]->get_storage().wipe_disk();
     followers[1]->start_process();
-    wait_until("the scrub has ended", [&] {
-      return !leader.get_replica(first_shard).get_leader()->get_hash_mismatch().empty();
-    });
+    wait_until("the scrub has ended", [&] { return has_conflict(leader); });
     return *followers[0];
   }
   static Request make_write(const std::string& value) {
@@ -655,7 +606,10 @@ class ConflictScenario : public DamageScenario {
   }
 };
 
-TEST_F(ConflictScenario, TakesNoWriteWhileOneVersionIsAbsent) {
+INSTANTIATE_TEST_SUITE_P(Version, ConflictScenario, testing::Values(3, 4),
+                         testing::PrintToStringParamName());
+
+TEST_P(ConflictScenario, TakesNoWriteWhileOneVersionIsAbsent) {
   SimulatedNode& suspect = start_with_conflict();
   const TestSession session = open_idle_session();
   suspect.stop_process(Failure::ProcessCrash);
@@ -669,7 +623,7 @@ TEST_F(ConflictScenario, TakesNoWriteWhileOneVersionIsAbsent) {
   rebuild_replica(suspect);
 }
 
-TEST_F(ConflictScenario, ReplaysNoWriteOnRecordThatDiffers) {
+TEST_P(ConflictScenario, ReplaysNoWriteOnRecordThatDiffers) {
   SimulatedNode& suspect = start_with_conflict();
   SimulatedNode& leader = wait_for_leader();
   const TestSession session = open_idle_session();
@@ -692,7 +646,7 @@ TEST_F(ConflictScenario, ReplaysNoWriteOnRecordThatDiffers) {
   rebuild_replica(suspect);
 }
 
-class MissedConflictScenario : public DamageScenario {
+class MissedConflictScenario : public ConflictScenario {
  protected:
   // suspect_ lacks "owner". third_ has missed the verdict, and takes part in no later scrub.
   void SetUp() override {
@@ -714,10 +668,7 @@ class MissedConflictScenario : public DamageScenario {
     restrict_elections(suspect_);
     suspect_->get_storage().lose_key(get_owner_key(*suspect_));
     wait_until("the suspect has the verdict", [&] {
-      return suspect_->find_replica(first_shard)
-          ->get_integrity()
-          .get_hash_mismatch()
-          .may_differ(get_key());
+      return suspect_->find_replica(first_shard)->get_hash_mismatch().may_differ(get_key());
     });
     filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
   }
@@ -738,7 +689,10 @@ class MissedConflictScenario : public DamageScenario {
   FilterId append_filter_{};
 };
 
-TEST_F(MissedConflictScenario, LeaderReplaysNoIncompleteWriteOnRecordThatDiffers) {
+INSTANTIATE_TEST_SUITE_P(Version, MissedConflictScenario, testing::Values(3, 4),
+                         testing::PrintToStringParamName());
+
+TEST_P(MissedConflictScenario, LeaderReplaysNoIncompleteWriteOnRecordThatDiffers) {
   const PendingReply reply = submit_request(session_, make_claim("player:7"));
   wait_for_witness_records({third_}, 1);
   leader_->stop_process(Failure::ProcessCrash);
@@ -748,7 +702,7 @@ TEST_F(MissedConflictScenario, LeaderReplaysNoIncompleteWriteOnRecordThatDiffers
   leader_->start_process();
 }
 
-TEST_F(MissedConflictScenario, WitnessLearnsOfConflictFromItsLeader) {
+TEST_P(MissedConflictScenario, WitnessLearnsOfConflictFromItsLeader) {
   get_network().remove_filter(append_filter_);
   run_for(2s);
   const auto witness_count = count_requests(RequestKind::Witness);
@@ -759,7 +713,7 @@ TEST_F(MissedConflictScenario, WitnessLearnsOfConflictFromItsLeader) {
   EXPECT_EQ(count_witness_records(), 0);
 }
 
-TEST_F(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
+TEST_P(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
   options_.spare_node_count = 1;
   SimulatedNode& suspect = start_with_conflict();
   SimulatedNode& leader = wait_for_leader();
@@ -783,7 +737,7 @@ TEST_F(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
-TEST_F(ConflictScenario, MoveChangesNoVoterUntilTheConflictEnds) {
+TEST_P(ConflictScenario, MoveChangesNoVoterUntilTheConflictEnds) {
   options_.spare_node_count = 1;
   SimulatedNode& suspect = start_with_conflict();
   SimulatedNode& leader = wait_for_leader();
@@ -801,12 +755,15 @@ TEST_F(ConflictScenario, MoveChangesNoVoterUntilTheConflictEnds) {
   rebuild_replica(suspect);
 }
 
-TEST_F(ConflictScenario, ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict) {
+TEST_P(ConflictScenario, ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict) {
   SimulatedNode& suspect = start_with_conflict();
   const std::vector<SimulatedNode*> followers = get_followers();
   SimulatedNode& copy = *followers[followers[0] == &suspect ? 1 : 0];
   filter_messages<ScrubRequest>(FilterAction::Drop,
                                 [](const Envelope&, const auto&) { return true; });
+  // Only the snapshot can then tell it.
+  rewrite_messages<Append>(
+      [](Append& append) { return std::exchange(append.has_hash_mismatch, false); });
   copy.stop_process(Failure::PowerLoss);
   copy.get_storage().wipe_disk();
   copy.start_process();
@@ -816,13 +773,12 @@ TEST_F(ConflictScenario, ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict) {
   copy.start_process();
   run_for(1s);
 
-  EXPECT_TRUE(
-      copy.find_replica(first_shard)->get_integrity().get_hash_mismatch().may_differ("~other"));
+  EXPECT_TRUE(copy.find_replica(first_shard)->get_hash_mismatch().may_differ(get_key()));
   get_network().end_faults();
   rebuild_replica(suspect);
 }
 
-TEST_F(ConflictScenario, ReplacesNeitherVersionBySnapshot) {
+TEST_P(ConflictScenario, ReplacesNeitherVersionBySnapshot) {
   options_.settings.retained_log_bytes = 16 * kibibyte;
   options_.settings.retained_wal_bytes = 0;
   options_.settings.wal_segment_bytes = 64 * kibibyte;
@@ -850,7 +806,7 @@ TEST_F(ConflictScenario, ReplacesNeitherVersionBySnapshot) {
   rebuild_replica(suspect);
 }
 
-TEST_F(ConflictScenario, KeepsTheWalThatTheAbsentVersionNeeds) {
+TEST_P(ConflictScenario, KeepsTheWalThatTheAbsentVersionNeeds) {
   limit_retention();
   options_.shard_count = 2;
   SimulatedNode& suspect = start_with_conflict();
@@ -867,7 +823,7 @@ TEST_F(ConflictScenario, KeepsTheWalThatTheAbsentVersionNeeds) {
   rebuild_replica(suspect);
 }
 
-TEST_F(ConflictScenario, VoterSendsNoMissingEntriesToCandidate) {
+TEST_P(ConflictScenario, VoterSendsNoMissingEntriesWithoutChecksumsToCandidate) {
   SimulatedNode& suspect = start_with_conflict();
   SimulatedNode& leader = wait_for_leader();
   std::vector<SimulatedNode*> followers = get_followers();
@@ -885,13 +841,13 @@ TEST_F(ConflictScenario, VoterSendsNoMissingEntriesToCandidate) {
   get_network().remove_filter(filter);
   wait_for_leader();
 
-  EXPECT_EQ(*message_count, 0);
+  EXPECT_EQ(*message_count > 0, GetParam() >= 4);
   leader.start_process();
   run_for(2s);
   rebuild_replica(suspect);
 }
 
-TEST_F(ConflictScenario, KeepsVersionWhoseReplicaHasHadReadError) {
+TEST_P(ConflictScenario, KeepsVersionWhoseReplicaHasHadReadError) {
   SimulatedNode& suspect = start_with_conflict();
   suspect.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Unreadable);
   ASSERT_TRUE(execute_request(open_idle_session(), make_write("1")).is_ok());
@@ -902,14 +858,12 @@ TEST_F(ConflictScenario, KeepsVersionWhoseReplicaHasHadReadError) {
   rebuild_replica(suspect);
 }
 
-TEST_F(ConflictScenario, DisputedCopyIsNoReasonToReplaceTheOtherVersion) {
+TEST_P(ConflictScenario, DisputedCopyIsNoReasonToReplaceTheOtherVersion) {
   options_.settings.retained_wal_bytes = 0;
   SimulatedNode& suspect = start_with_conflict();
   const std::vector<SimulatedNode*> followers = get_followers();
-  CellIntegrity& copy =
-      followers[followers[0] == &suspect ? 1 : 0]->find_replica(first_shard)->get_integrity();
-  copy.record_confirmation(0);
-  copy.record_disputed_entries(NodeId::None);
+  run_for(100ms);  // The followers then know of the conflict.
+  record_disputed_entries(*followers[followers[0] == &suspect ? 1 : 0]);
   suspect.stop_process(Failure::ProcessCrash);
   append_marker();
   run_for(1s);
@@ -998,13 +952,9 @@ TEST_F(DamageScenario, ReplicaThatIsKnownToBeDivergedCausesNoConflict) {
   followers[0]->get_storage().lose_key(get_owner_key(*followers[0]));
   wait_for_condition(*followers[0], CellCondition::Diverged);
   followers[1]->stop_process(Failure::ProcessCrash);
-  const auto conflict_count =
-      count_messages<ScrubRequest>([](const Envelope&, const auto& request) {
-        return !request.hash_mismatch.description.empty();
-      });
   run_for(60s);
 
-  EXPECT_EQ(*conflict_count, 0);
+  EXPECT_FALSE(has_conflict(wait_for_leader()));
 }
 
 TEST_F(DamageScenario, MoveFindsDivergentOneOfThreeReplicas) {

@@ -164,7 +164,11 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
         make_error(ErrorCode::Conflict, "its replica of shard {} is not in term={}", shard, term));
   } else if (RaftLeader* leader = replica->get_raft_leader()) {
     if (!leader->is_paused()) {
-      leader->transfer_leadership(leader->get_progress().choose_rebuild_source());
+      // The successor sends the snapshot, and an unconfirmed one may be a copy of this leader (D4).
+      const ProgressTracker& progress = leader->get_progress();
+      leader->transfer_leadership(replica->get_hash_mismatch().is_set()
+                                      ? progress.choose_independent_successor()
+                                      : progress.choose_successor());
     }
     responder.send_error(make_error(
         ErrorCode::Conflict,

@@ -84,7 +84,7 @@ ReplicaReport build_replica_report(const Node& node, Replica& replica) {
   report.is_exclusion_revocable = state.get_hard_state().is_exclusion_revocable;
   report.has_log_conflict = !state.get_log_conflicts().empty();
   if (const ShardLeader* leader = replica.get_leader()) {
-    report.hash_mismatch = leader->get_hash_mismatch();
+    report.hash_mismatch = replica.get_committed_mismatch().description;
     report.unreplayed_count = leader->get_unreplayed_count();
     report.is_serving = replica.get_raft_leader()->is_serving();
     report.waiting_request_count = leader->get_waiting_count();

@@ -14,14 +14,31 @@ struct StoredIntegrity {
   std::uint32_t generation = 0;
   CellCondition condition = CellCondition::Intact;
   std::int64_t scrub_time_ms = 0;
-  std::string hash_mismatch;
+  std::string unlogged_mismatch;
   LogIndex first_trusted_index = 0;
+  LogIndex confirmed_index = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.generation, self.condition, self.scrub_time_ms, self.hash_mismatch);
-    visit.visit_added_if(self.first_trusted_index != 0, self.first_trusted_index);
+    visit(self.generation, self.condition, self.scrub_time_ms, self.unlogged_mismatch);
+    visit.visit_added(self.first_trusted_index);
+    visit.visit_added(self.confirmed_index);
   }
 };
+
+bool has_missing_write(const Log& log, const EntryRun& run) {
+  Position position{run.term, run.previous.index};
+  for (Decoder decoder(run.entries); !decoder.is_at_end();) {
+    std::string_view encoded_entry;
+    decoder(encoded_entry);
+    ++position.index;
+    Entry entry;
+    if ((!decode_fields(encoded_entry, entry) || entry.has_request() || !entry.effects.empty()) &&
+        !log.has_position(position)) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -30,8 +47,10 @@ void CellIntegrity::read_from_store() {
   const auto stored = bytes ? decode_trusted<StoredIntegrity>(*bytes) : StoredIntegrity{};
   scrub_time_ms_ = stored.scrub_time_ms;
   first_trusted_index_ = stored.first_trusted_index;
-  hash_mismatch_ = {stored.hash_mismatch};
-  raft_.set_hash_mismatch(!stored.hash_mismatch.empty());
+  confirmed_index_ = stored.confirmed_index;
+  confirmed_generation_ = stored.generation;
+  unlogged_mismatch_ = {stored.unlogged_mismatch};
+  raft_.set_unlogged_mismatch(unlogged_mismatch_.is_set());
   raft_.set_condition(stored.generation == state_.get_generation() ? stored.condition
                                                                    : CellCondition::Unconfirmed);
 }
@@ -56,45 +75,58 @@ void CellIntegrity::record_discarded_cells(StoreBatch batch) {
 void CellIntegrity::record_complete_read() {
   if (get_condition() == CellCondition::Unreadable) {
     // D4: in a conflict, it may have been a copy, or the only replica with the right version.
-    const bool is_disputed = !hash_mismatch_.description.empty();
+    const bool is_disputed = get_hash_mismatch(state_.get_committed()).is_set();
     scrub_time_ms_ = is_disputed ? disputed_scrub_time_ms : scrub_time_ms_;
     raft_.set_condition(is_disputed ? CellCondition::Intact : CellCondition::Unconfirmed);
     write_to_store();
   }
 }
 
-void CellIntegrity::record_confirmation(std::int64_t scrub_time_ms) {
+void CellIntegrity::record_confirmation(std::int64_t scrub_time_ms, LogIndex marker_index) {
   raft_.set_condition(CellCondition::Intact);
   scrub_time_ms_ = scrub_time_ms;
+  confirmed_index_ = marker_index;
+  confirmed_generation_ = state_.get_generation();
   write_to_store();
 }
 
-void CellIntegrity::record_disputed_copy(NodeId node) {
-  if (hash_mismatch_.description.empty()) {
-    apply_verdict({fmt::format("node {} has a copy of a disputed version", node)},
-                  /*has_all_members=*/false);
+void CellIntegrity::inherit_confirmation(LogIndex sender_confirmed_index) {
+  confirmed_index_ = sender_confirmed_index;
+  confirmed_generation_ = state_.get_next_generation();
+  // This callback follows that of the installation.
+  store_.write_batch({}, [this] { write_to_store(); });
+}
+
+void CellIntegrity::record_unlogged_mismatch(NodeId leader) {
+  if (!unlogged_mismatch_.is_set()) {
+    apply_unlogged_verdict({fmt::format("node {} has a disputed version", leader)},
+                           /*has_all_members=*/false);
   }
 }
 
-void CellIntegrity::record_disputed_entries(NodeId node) {
-  if (std::exchange(scrub_time_ms_, disputed_scrub_time_ms) != disputed_scrub_time_ms) {
+// Entries before cluster version 4 have no checksum, and the leader may have received those of
+// earlier terms with the defect of its cells.
+void CellIntegrity::record_disputed_run(NodeId leader, Term term, const EntryRun& run) {
+  record_unlogged_mismatch(leader);
+  if (!has_disputed_entries() && run.term < term && has_missing_write(raft_.get_log(), run)) {
+    scrub_time_ms_ = disputed_scrub_time_ms;
     write_to_store();
   }
-  record_disputed_copy(node);
 }
 
-void CellIntegrity::apply_verdict(const HashMismatch& verdict, bool has_all_members) {
-  const bool is_changed = hash_mismatch_.description != verdict.description;
-  hash_mismatch_.apply_verdict(verdict, has_all_members);
-  raft_.set_hash_mismatch(!verdict.description.empty());
+void CellIntegrity::apply_unlogged_verdict(const HashMismatch& verdict, bool has_all_members) {
+  const bool is_changed = unlogged_mismatch_.description != verdict.description;
+  unlogged_mismatch_.apply_verdict(verdict, has_all_members);
+  raft_.set_unlogged_mismatch(verdict.is_set());
   if (is_changed) {
     write_to_store();
   }
 }
 
 void CellIntegrity::write_to_store(StoreBatch batch) {
-  const StoredIntegrity stored{state_.get_generation(), get_condition(), scrub_time_ms_,
-                               hash_mismatch_.description, first_trusted_index_};
+  const StoredIntegrity stored{state_.get_generation(), get_condition(),
+                               scrub_time_ms_,          unlogged_mismatch_.description,
+                               first_trusted_index_,    get_confirmed_index()};
   encode_fields(batch.pairs,
                 StorePair{get_integrity_key(raft_.get_shard()), encode_to_string(stored)});
   store_.write_batch(std::move(batch), [] {});

@@ -23,14 +23,23 @@ class CellIntegrity {
   [[nodiscard]] std::int64_t get_scrub_time_ms() const {
     return std::max<std::int64_t>(scrub_time_ms_, 0);
   }
-  // D4: since the last confirmation, its log has taken writes from that of a disputed version.
+  // Its cells may be a copy of a disputed version although they count as intact (D4).
   [[nodiscard]] bool has_disputed_entries() const {
     return scrub_time_ms_ == disputed_scrub_time_ms;
   }
   // Y1: the earlier entries of this replica's WAL may be those of a diverged version.
   [[nodiscard]] LogIndex get_first_trusted_index() const { return first_trusted_index_; }
-  // D4: it outlasts a snapshot, whose sender is one of the suspects.
-  [[nodiscard]] const HashMismatch& get_hash_mismatch() const { return hash_mismatch_; }
+  // The marker of the last scrub that has confirmed these cells or their source, or 0.
+  [[nodiscard]] LogIndex get_confirmed_index() const {
+    return confirmed_generation_ == state_.get_generation() ? confirmed_index_ : 0;
+  }
+  // Returns the records of which this replica may have a wrong version, and must therefore not use
+  // (D4). state is its committed or its latest one.
+  [[nodiscard]] const HashMismatch& get_hash_mismatch(const ControlState& state) const {
+    const HashMismatch& logged = state.get_hash_mismatch();
+    return logged.is_set() && get_confirmed_index() < logged.marker_index ? logged
+                                                                          : unlogged_mismatch_;
+  }
 
   // Returns false, with no effect, unless condition is worse than the present one.
   bool record_damage(CellCondition condition);
@@ -38,13 +47,21 @@ class CellIntegrity {
   void record_discarded_cells(StoreBatch batch);
   // A scrub has read all cells, so an earlier read error was transient.
   void record_complete_read();
-  void record_confirmation(std::int64_t scrub_time_ms);
-  // D4: this replica may lead with a sender's data before it has taken part in a scrub.
-  void record_disputed_copy(NodeId node);
-  void record_disputed_entries(NodeId node);
-  // As HashMismatch::apply_verdict.
-  void apply_verdict(const HashMismatch& verdict, bool has_all_members);
+  // A scrub at marker_index has agreed on this replica's hash.
+  void record_confirmation(std::int64_t scrub_time_ms, LogIndex marker_index);
+  // A snapshot is being installed. It has a wrong version only if its sender may have one.
+  void inherit_confirmation(LogIndex sender_confirmed_index);
   void write_to_store(StoreBatch batch = {});
+
+  // A conflict that a scrub has found before cluster version 4 has no log entry. Each replica
+  // stores its own copy instead, which spreads with the leader's Appends and snapshots.
+  [[nodiscard]] const HashMismatch& get_unlogged_mismatch() const { return unlogged_mismatch_; }
+  // As HashMismatch::apply_verdict.
+  void apply_unlogged_verdict(const HashMismatch& verdict, bool has_all_members);
+  // The leader has an unlogged mismatch.
+  void record_unlogged_mismatch(NodeId leader);
+  // Likewise, and run has been received from it.
+  void record_disputed_run(NodeId leader, Term term, const EntryRun& run);
 
  private:
   static constexpr std::int64_t disputed_scrub_time_ms = -1;
@@ -53,7 +70,11 @@ class CellIntegrity {
   RaftState& raft_;
   const ShardState& state_;
   std::int64_t scrub_time_ms_ = 0;
-  HashMismatch hash_mismatch_;
+  // It outlasts a snapshot, whose sender is one of the suspects. A restart loses its buckets.
+  HashMismatch unlogged_mismatch_;
+  // Of the last confirmation. Losing it only makes the replica refuse more.
+  LogIndex confirmed_index_ = 0;
+  std::uint32_t confirmed_generation_ = 0;
   LogIndex first_trusted_index_ = 0;
 };
 

@@ -13,7 +13,7 @@ namespace tandemkv {
 
 Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
                const RequestGate& gate, const ProgressTracker& progress,
-               const std::vector<Vote>& votes, const HashMismatch& conflict)
+               const std::vector<Vote>& votes)
     : environment_(environment),
       raft_(raft),
       executor_(executor),
@@ -23,15 +23,13 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
   // Voters have sent only the records that are stamped with this log's last view entry.
   std::map<RequestId, WitnessCopies> copies_by_id;
   std::size_t verified_vote_count = 0;
-  std::map<RequestId, std::set<NodeId>> verified_holders;  // Only in a conflict.
+  std::map<RequestId, std::size_t> verified_copy_counts;
   for (const Vote& vote : votes) {
     verified_vote_count += vote.trust == Trust::Verified ? 1 : 0;
     for (const std::string& encoded_request : vote.witness_records) {
       const auto request = decode_trusted<ClientRequest>(encoded_request);
       copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
-      if (!conflict.description.empty() && vote.trust == Trust::Verified) {
-        verified_holders[request.id].insert(vote.node);
-      }
+      verified_copy_counts[request.id] += vote.trust == Trust::Verified ? 1 : 0;
     }
     collect_overlapping_ids(vote);
   }
@@ -46,19 +44,16 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       leader_ids.insert(decode_trusted<ClientRequest>(encoded_request).id);
     }
   }
-  // D4: a witness that has missed the conflict accepts writes to the records that differ. Such a
-  // write has no superquorum (S3) if threshold verified voters lack it.
+  // A replay would evaluate a write on one version of a record that differs, and overwrite the
+  // others (D4). No such write completes early after the entry of the mismatch, and this log has
+  // those before it. Without an entry, the proof is that threshold verified voters lack it (S3).
   const auto is_disputed_and_incomplete = [&](const RequestId& id,
                                               std::string_view encoded_request) {
-    if (conflict.description.empty() ||
-        verified_vote_count - verified_holders[id].size() < threshold) {
-      return false;
-    }
     decode_trusted_operations(decode_trusted<ClientRequest>(encoded_request).operations,
                               operations_);
-    return std::ranges::any_of(operations_, [&](const Operation& operation) {
-      return conflict.may_differ(operation.key);
-    });
+    const bool lacks_superquorum = verified_vote_count - verified_copy_counts[id] >= threshold;
+    return executor.get_latest().get_hash_mismatch().may_differ(operations_) ||
+           (lacks_superquorum && executor.get_hash_mismatch().may_differ(operations_));
   };
   for (const auto& [id, copies] : copies_by_id) {
     if (copies.size() >= threshold && !is_disputed_and_incomplete(id, copies.front().second)) {

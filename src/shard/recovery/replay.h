@@ -19,8 +19,7 @@ namespace tandemkv {
 class Replay {
  public:
   Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
-         const RequestGate& gate, const ProgressTracker& progress, const std::vector<Vote>& votes,
-         const HashMismatch& conflict);
+         const RequestGate& gate, const ProgressTracker& progress, const std::vector<Vote>& votes);
 
   // E3: the highest epoch of a request that may be replayed.
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }

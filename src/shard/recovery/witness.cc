@@ -115,6 +115,10 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }
+  // No write to a record that differs may complete early, since a replay skips it (D4).
+  if (committed.get_hash_mismatch().may_differ(operations)) [[unlikely]] {
+    return SlowReason::Unverified;
+  }
   if (has_time_to_live(operations)) {
     return SlowReason::Time;
   }

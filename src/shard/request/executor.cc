@@ -14,12 +14,13 @@
 namespace tandemkv {
 
 Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-                   const ShardState& state)
+                   const ShardState& state, const CellIntegrity& integrity)
     : environment_(environment),
       raft_(raft),
       log_(raft.get_log()),
       leader_(leader),
       state_(state),
+      integrity_(integrity),
       cache_(state.get_cache()),
       latest_(state.get_committed()),
       versions_(cache_, leader.get_term()),
@@ -39,6 +40,9 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
 void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
                                  LogIndex index) {
   latest_.apply_entry(entry, index);
+  if (entry.kind == EntryKind::HashMismatch) [[unlikely]] {
+    mismatch_index_ = index;
+  }
   client_table_.set_byte_count(latest_.get_client_bytes());
   versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index);
   pending_entries_.set_byte_count(get_pending_bytes() + get_varint_size(stored_entry.size()) +

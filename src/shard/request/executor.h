@@ -9,6 +9,7 @@
 
 #include "data/cells.h"
 #include "raft/raft_leader.h"
+#include "shard/integrity/cell_integrity.h"
 #include "shard/locks/lock_intents.h"
 #include "shard/state/shard_state.h"
 
@@ -34,12 +35,20 @@ class Executor {
 
   // Precondition: state has applied every committed entry.
   Executor(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-           const ShardState& state);
+           const ShardState& state, const CellIntegrity& integrity);
   Executor(const Executor&) = delete;
   Executor& operator=(const Executor&) = delete;
   ~Executor() { state_.get_cells().set_versions(nullptr); }
 
   [[nodiscard]] const ControlState& get_latest() const { return latest_; }
+  // The records that this leader must not use, from the append of their entry on (D4).
+  [[nodiscard]] const HashMismatch& get_hash_mismatch() const {
+    return integrity_.get_hash_mismatch(latest_);
+  }
+  // The next leader's log may or may not have that entry.
+  [[nodiscard]] bool has_pending_mismatch() const {
+    return mismatch_index_ > raft_.get_commit_index();
+  }
   [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   [[nodiscard]] CellCache& get_cache() const { return cache_; }
@@ -126,8 +135,10 @@ class Executor {
   const Log& log_;
   RaftLeader& leader_;
   const ShardState& state_;
+  const CellIntegrity& integrity_;
   CellCache& cache_;
   ControlState latest_;
+  LogIndex mismatch_index_ = 0;  // Of the last HashMismatch entry that was pending in this term.
   PendingVersions versions_;
   // Q2. A leader that has restarted does not know the level of a member that is down.
   const std::function<bool()> permits_collections_ = [this] {

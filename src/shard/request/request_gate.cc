@@ -222,16 +222,20 @@ bool RequestGate::admit_demand(Attempt& attempt, const Demand& demand) {
   return std::holds_alternative<Admitted>(admission_result);
 }
 
+void RequestGate::refuse_for_damage(Attempt& attempt) {
+  if (is_damaged(raft_.get_condition()) && leader_.get_progress().has_successor()) {
+    await_admission(attempt);  // The transfer of the leadership redirects it.
+  } else {
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
+  }
+}
+
 bool RequestGate::open_records(Attempt& attempt) {
   const bool is_diverged = raft_.get_condition() == CellCondition::Diverged;
   if (is_diverged || meets_hash_mismatch(attempt) ||
       (attempt.waiter != nullptr && attempt.waiter->has_failed_load)) [[unlikely]] {
     COVER_BRANCH("D1_request_meets_damage");
-    if (is_damaged(raft_.get_condition()) && leader_.get_progress().has_successor()) {
-      await_admission(attempt);  // The transfer of the leadership redirects it.
-    } else {
-      replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
-    }
+    refuse_for_damage(attempt);
     return false;
   }
   std::vector<Record*>& records = environment_.scratch.records;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "shard/integrity/hash_mismatch.h"
 #include "shard/request/executor.h"
 #include "shard/request/reply_queue.h"
 #include "shard/request/sliced_requests.h"
@@ -41,11 +40,6 @@ class RequestGate {
         sliced_requests_(sliced_requests),
         replies_(replies) {}
 
-  // D4: the versions among which a scrub could not choose, or empty. This leader's may be wrong, so
-  // it then opens no record that may differ.
-  [[nodiscard]] const std::string& get_hash_mismatch() const { return hash_mismatch_.description; }
-  void set_hash_mismatch(HashMismatch conflict) { hash_mismatch_ = std::move(conflict); }
-
   [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class,
                                           bool is_large = false) const {
     return environment_.admission.has_backlog_capacity(admission_class, is_large, get_backlog());
@@ -67,6 +61,8 @@ class RequestGate {
   // R9: returns the result of the committed entry at index, or nothing as evaluate_attempt does.
   std::optional<std::string_view> read_result_record(Attempt& attempt, LogIndex index);
   void refuse_request(ReplyAddress address, RefusalReason reason);
+  // Leaves the attempt to this leader's successor, or refuses it if none will take over (D1).
+  void refuse_for_damage(Attempt& attempt);
 
   // These refuse the attempt if the wait queues are full.
   // For the first view, an epoch or the end of a pause.
@@ -78,11 +74,9 @@ class RequestGate {
  private:
   // D4. A key scan could omit a record that this replica has lost.
   [[nodiscard]] bool meets_hash_mismatch(const Attempt& attempt) const {
-    return !hash_mismatch_.description.empty() &&
-           ((attempt.waiter != nullptr && attempt.waiter->key_page) ||
-            std::ranges::any_of(attempt.operations, [&](const Operation& operation) {
-              return hash_mismatch_.may_differ(operation.key);
-            }));
+    const HashMismatch& mismatch = executor_.get_hash_mismatch();
+    return mismatch.is_set() && ((attempt.waiter != nullptr && attempt.waiter->key_page) ||
+                                 mismatch.may_differ(attempt.operations));
   }
   // Returns the waiter, which the caller puts in a queue, or null after a refusal.
   Waiter* suspend_attempt(Attempt& attempt, bool loads_records = false);
@@ -116,7 +110,6 @@ class RequestGate {
   WaitQueues& queues_;
   SlicedRequests& sliced_requests_;
   ReplyQueue& replies_;
-  HashMismatch hash_mismatch_;
 };
 
 }  // namespace tandemkv

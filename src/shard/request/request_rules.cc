@@ -267,9 +267,9 @@ void RequestRules::run_write(Attempt& attempt) {
   const bool is_log_at_limit =
       leader_.omits_view() && log_.get_byte_count(log_.get_base_index(), log_.get_last_index()) >
                                   environment_.settings.retained_log_bytes / 4;
-  if ((is_log_at_limit || !gate_.get_hash_mismatch().empty()) &&
+  if ((is_log_at_limit || executor_.get_hash_mismatch().is_set()) &&
       leader_.get_progress().has_absent_intact_voter()) [[unlikely]] {
-    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Damaged});
+    gate_.refuse_for_damage(attempt);
     return;
   }
   // The settings were tested on arrival, and may have changed during a wait.
@@ -369,6 +369,11 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   if (reason == SlowReason::None && evaluation.result.size() > max_usual_request_bytes) {
     reason = SlowReason::Capacity;
   }
+  // A replay skips the records that differ according to the winner's log, which may end at any
+  // pending entry. The witness tests the committed state (D4).
+  if (reason == SlowReason::None && executor_.has_pending_mismatch()) {
+    reason = SlowReason::Unverified;
+  }
   if (reason == SlowReason::None) {
     reason = witness_.record_request(request, attempt.operations, index, raft_, committed_);
   }
@@ -413,6 +418,10 @@ void RequestRules::answer_known_request(Attempt& attempt, const RequestLookup& l
   ClientReply reply{.kind = ReplyKind::Committed};
   switch (lookup.state) {
     case RequestState::Executed:
+      if (executor_.get_hash_mismatch().may_control_state_differ()) [[unlikely]] {
+        gate_.refuse_for_damage(attempt);  // The stored outcome may be wrong (D4).
+        return;
+      }
       reply.outcome = completion->outcome;
       // T4, I5: another shard needs no result, or the shared outcome.
       if (const ClientRequest& request = attempt.request;
@@ -549,11 +558,16 @@ void RequestRules::run_fence(Attempt& attempt) {
 void RequestRules::run_decision(Attempt& attempt) {
   const TransactionId& transaction = attempt.request.transactions.front();
   const bool has_lock = latest_.get_locks().find_item(transaction) != nullptr;
+  const bool is_abort = attempt.request.kind == RequestKind::AbortTransaction;
+  // The entry would copy this leader's version of the prepared effects to all replicas (D4).
+  if (!is_abort && executor_.get_hash_mismatch().may_control_state_differ()) [[unlikely]] {
+    gate_.refuse_for_damage(attempt);
+    return;
+  }
   if (has_lock ? !gate_.reserve_capacity(attempt, control_entry)
                : !gate_.reserve_capacity(attempt, held_reply)) {
     return;
   }
-  const bool is_abort = attempt.request.kind == RequestKind::AbortTransaction;
   const bool has_blocked_part = is_abort && queues_.has_blocked_part(transaction);
   if (has_lock) {
     executor_.execute_decision(attempt.request);

@@ -207,7 +207,7 @@ void SnapshotSender::send_chunks() {
     chunk.metadata = is_last ? std::string_view(metadata_) : "";
     chunk.newest_cell_index = raft_.get_commit_index();
     chunk.is_urgent = is_urgent;
-    chunk.has_hash_mismatch = progress_.has_hash_mismatch();
+    chunk.has_hash_mismatch = raft_.has_unlogged_mismatch();
     link_window.send_message(raft_.get_shard(), chunk, pairs.size() + chunk.metadata.size());
   }
   read_next_chunk();

@@ -1,6 +1,16 @@
 #include "shard/snapshot/snapshot_transfers.h"
 
 namespace tandemkv {
+namespace {
+
+// In a conflict, such a member may hold the only right version, which a snapshot would erase (D4).
+bool may_have_own_version(const FollowerLink& link) {
+  const bool is_excluded = link.boot_id != BootId::None && link.trust == Trust::Excluded;
+  return link.is_voter && !is_excluded &&
+         (link.condition == CellCondition::Intact || link.condition == CellCondition::Unreadable);
+}
+
+}  // namespace
 
 void SnapshotTransfers::remove_ended_senders() {
   std::erase_if(senders_, [&](const auto& item) {
@@ -46,7 +56,7 @@ bool SnapshotTransfers::needs_transfer(const FollowerLink& link) const {
                                     leader_.is_serving() && senders_.empty()));
 }
 
-void SnapshotTransfers::run_timers() {
+void SnapshotTransfers::run_timers(bool is_disputed) {
   const auto is_alive = [&](NodeId node) { return environment_.peers.get_peer(node).is_alive; };
   remove_ended_senders();
   for (auto& [node, sender] : senders_) {
@@ -74,7 +84,7 @@ void SnapshotTransfers::run_timers() {
         link.rebuild = {};
       }
     } else if (!is_alive(link.node) || is_damaged(raft_.get_condition()) ||
-               leader_.get_progress().must_keep_cells(link)) {
+               (is_disputed && may_have_own_version(link))) {
       continue;
     } else if (lacks_space(link.node)) {
       send_offer(link);
@@ -112,7 +122,8 @@ SnapshotChunk SnapshotTransfers::make_offer(const FollowerLink& link) {
           .transfer_id = ++last_transfer_id_,
           .is_urgent = leader_.get_progress().is_snapshot_urgent(link.node),
           .total_bytes = byte_count + byte_count / 4 * receivers_[link.node].overflow_count,
-          .is_optional = link.is_suspended || !link.is_voter};
+          .is_optional = link.is_suspended || !link.is_voter,
+          .confirmed_index = integrity_.get_confirmed_index()};
 }
 
 void SnapshotTransfers::send_offer(const FollowerLink& link) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "raft/raft_leader.h"
+#include "shard/integrity/cell_integrity.h"
 #include "shard/snapshot/snapshot_sender.h"
 
 namespace tandemkv {
@@ -13,15 +14,20 @@ namespace tandemkv {
 class SnapshotTransfers {
  public:
   SnapshotTransfers(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-                    const ShardState& state)
-      : environment_(environment), raft_(raft), leader_(leader), state_(state) {}
+                    const ShardState& state, const CellIntegrity& integrity)
+      : environment_(environment),
+        raft_(raft),
+        leader_(leader),
+        state_(state),
+        integrity_(integrity) {}
 
   void handle_reply(NodeId sender, const SnapshotReply& reply);
   // As RaftLeader::resume_link.
   void resume_link(NodeId node);
   // Passes cells that a checkpoint writes to the transfers in progress.
   void handle_written_cells(std::string_view pairs);
-  void run_timers();
+  // With is_disputed, this leader's cells may be a wrong version.
+  void run_timers(bool is_disputed);
   [[nodiscard]] bool is_empty() const { return senders_.empty(); }
   [[nodiscard]] bool has_hung_read() const;
   // The member has refused its last snapshot or offer, or is suspended.
@@ -46,6 +52,7 @@ class SnapshotTransfers {
   const RaftState& raft_;
   RaftLeader& leader_;
   const ShardState& state_;
+  const CellIntegrity& integrity_;
   std::map<NodeId, SnapshotSender> senders_;
   std::map<NodeId, Receiver> receivers_;  // The followers that have needed a snapshot or an offer.
   std::uint64_t last_transfer_id_ = 0;

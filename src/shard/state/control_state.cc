@@ -92,6 +92,10 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       fence_index_ = index;
       has_extensions_ = true;
       break;
+    case EntryKind::HashMismatch:
+      hash_mismatch_ = decode_trusted<HashMismatch>(entry.detail);
+      has_extensions_ = true;
+      break;
     case EntryKind::ExpireRecord:
     case EntryKind::Marker:
     case EntryKind::TermLeader:
@@ -191,8 +195,12 @@ std::string ControlState::encode_state() const {
   }
   encode_extensions(buffer);
   // Replicas of cluster version 3 must decode the state, and compute the same hash.
-  if (fence_index_ != 0) {
+  const bool has_damage = hash_mismatch_.is_set();
+  if (fence_index_ != 0 || has_damage) {
     encode_fields(buffer, fence_index_);
+  }
+  if (has_damage) {
+    encode_fields(buffer, hash_mismatch_);
   }
   return std::string(buffer.get_view());
 }
@@ -262,6 +270,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
   }
   state.decode_extensions(decoder);
   decoder.visit_added(state.fence_index_);
+  decoder.visit_added(state.hash_mismatch_);
   CHECK_INVARIANT(decoder.is_ok() && decoder.is_at_end(), "control state of {} bytes is malformed",
                   bytes.size());
   return state;

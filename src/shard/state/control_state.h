@@ -10,6 +10,7 @@
 
 #include "common/types.h"
 #include "data/footprint_table.h"
+#include "shard/integrity/hash_mismatch.h"
 #include "shard/state/client_table.h"
 #include "shard/state/entry.h"
 
@@ -92,6 +93,8 @@ class ControlState {
   [[nodiscard]] Epoch get_entry_epoch() const { return entry_epoch_; }
   // R10: of the last fence entry, or 0.
   [[nodiscard]] LogIndex get_fence_index() const { return fence_index_; }
+  // Whether it applies to a given replica is for CellIntegrity::get_hash_mismatch to say (D4).
+  [[nodiscard]] const HashMismatch& get_hash_mismatch() const { return hash_mismatch_; }
 
   // T6, I5, Q2: true once an entry has needed feature level 2.
   [[nodiscard]] bool has_extensions() const { return has_extensions_; }
@@ -120,6 +123,7 @@ class ControlState {
   View view_;
   Epoch entry_epoch_ = Epoch::None;
   LogIndex fence_index_ = 0;
+  HashMismatch hash_mismatch_;
   bool has_extensions_ = false;
 };
 

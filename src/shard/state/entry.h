@@ -32,6 +32,7 @@ enum class EntryKind : std::uint8_t {
   FeatureLevel = 11,       // Q2: all members have reported level 2.
   Fence = 20,              // Empty (R11).
   TermLeader = 22,         // TermLeader. Needs cluster version 4.
+  HashMismatch = 24,       // HashMismatch, which replaces the previous one (D4).
 };
 
 // X4: an earlier entry has begun the record's removal.

@@ -1,0 +1,60 @@
+# Damage as replicated state
+
+## The problem
+
+"These replicas differ" (D4) was a local fact with five copies in memory, a queued write to the store, and flags in Appends and snapshot chunks.
+[A dozen bug files](../bugs/damage/) each add one more path on which it had not arrived. A model-labelled stress test of 0.3.3 and a review found three more:
+
+| Case | Cause |
+|---|---|
+| A replica restarts on a full disk, or crashes, then leads and replaces two right balances by its wrong one | The mark was only queued for the store |
+| Two stale witnesses of five make a leader replay an increment on its wrong balance, although it knows of the conflict | One verified vote without the record does not prove that the write is incomplete |
+| A leader that gave no hash serves the history and backups of records that it refuses to read | It set only the copy in its request gate |
+
+## A mismatch is a log entry
+
+The control state holds the differing buckets and the index of the scrub's marker. So the WAL, checkpoints, snapshots and elections carry it, and none has code for it.
+The leader refuses from the append on. `status` shows it from the commit on, so what an operator has seen is never lost.
+
+**The replay needs no view.** The review proposed a view after the entry, so that S1 rejects stale witnesses. A view cannot follow while another is pending, and a winner's log can end between the two entries.
+The argument is shorter without it: a write completes early only through the leader's witness, which takes no write to such a record after the entry. So every complete one precedes the entry in the log,
+and a winner that has the entry skips all others, however many witnesses hold them. While such an entry is pending, nothing is fast, since the winner may or may not have it.
+
+**An entry that simply ends the conflict is wrong.** It also reaches the wrong replica, which may have missed its verdict or have been absent, and which would then serve its version. The local marks did not have that fault.
+
+| Option | Result |
+|---|---|
+| The ending entry lists the confirmed members | A listed member can later install a snapshot from an unlisted leader. Generations in the list repeat after a wiped disk |
+| An unlisted leader reopens the conflict | An urgent snapshot can precede the commit of that entry, and its replay would come before it |
+| **Each replica stores the marker of its last confirmation, with its generation** | Chosen. It serves the records only if that marker is not older than the mismatch. Losing this local fact only makes it refuse more |
+
+The entry is cleared only when all members agree. With that rule, a difference that has a majority is logged too, which closes another case of the root: an outvoted replica that never got its verdict,
+or crashed within a sync of it, stayed intact and could lead.
+
+**Wrong guess.** At first a snapshot had no confirmation. A rebuilt replica that led before its scrub then refused the record although `status` was healthy, which
+`history_keeps_value_of_outvoted_replica.py` showed. A snapshot now carries its sender's marker.
+
+**Other uses of a disputed version.** If the control states differ, a commit decision copied the leader's prepared effects to all replicas, and a retry got the leader's stored outcome. Both now wait.
+A subscription that resumes on a disputed record gets a gap instead of earlier entries.
+
+**Cost.** An entry of about 2 KB per scrub that finds a difference. The differing buckets have no fast path until a scrub of all members agrees, also after a plain outvote. A conflict now keeps its buckets
+through a restart, where it used to cover all records until the next scrub.
+
+**What remains of the local copies.** Before cluster version 4 no entry may be appended, and entries have no checksums. So a conflict that is found then keeps its stored mark, the two wire flags,
+the mark of disputed entries and F4's exception; all are named `unlogged` or cite that version, and can go with the rolling upgrade from 0.3.3. From version 4 on, a leader with such a mark logs it.
+The copies in the request gate, the progress tracker and the replica are deleted. Raft has a switch that freezes the voters, and the one old flag.
+
+## Facts that are still local
+
+| Fact | If it is lost |
+|---|---|
+| Unconfirmed | It cannot be: it follows from the generation |
+| Unreadable | The next read fails again |
+| Diverged by a scrub | The mismatch covers it |
+| Diverged by `shard rebuild` | Within one WAL sync of the command. `status` then shows no rebuild, and a conflict goes on |
+| A difference that `shard compare` or a backup sees | The command reports it, and the next scrub finds it |
+| A mismatch whose entry has not committed | As if the leader had crashed before the last hash |
+
+A copy of a replica's disk from before its rebuild, put back after the mismatch has ended, has the wrong cells again until the next scrub.
+
+**Tests.** `LoggedMismatchScenario`, and `ConflictScenario` and `MissedConflictScenario` at both cluster versions.

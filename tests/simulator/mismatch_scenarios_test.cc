@@ -1,0 +1,345 @@
+// D4: the log carries a difference between replicas to every later leader.
+
+#include <gmock/gmock.h>
+
+#include "tests/simulator/damage_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+using enum Consistency;
+using testing::HasSubstr;
+
+class LoggedMismatchScenario : public DamageScenario {
+ protected:
+  // Afterwards session_ uses the witnesses.
+  void start_with_frequent_scrubs() {
+    options_.settings.scrub_interval = 1s;
+    start_with_cold_record();
+    leader_ = &wait_for_leader();
+    followers_ = get_followers();
+    suspect_ = followers_.front();
+    session_ = open_idle_session();
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_TRUE(execute_request(session_, Request(Strong).set_field("~other", "f", "v")).is_ok());
+    }
+    run_for(100ms);
+  }
+  static void lose_owner(SimulatedNode& node) { node.get_storage().lose_key(get_owner_key(node)); }
+  // Only leader_ and suspect_ take part in the scrub.
+  void wait_for_conflict() {
+    followers_.back()->stop_process(Failure::ProcessCrash);
+    lose_owner(*suspect_);
+    wait_until("the scrub has ended", [&] { return has_conflict(*leader_); });
+  }
+  FilterId drop_scrub_requests(const SimulatedNode* node = nullptr) {
+    return filter_messages<ScrubRequest>(
+        FilterAction::Drop, [node](const Envelope& envelope, const auto& /*request*/) {
+          return node == nullptr || envelope.destination == &node->get_host();
+        });
+  }
+  void elect_suspect() {
+    restrict_elections(suspect_);
+    leader_->stop_process(Failure::ProcessCrash);
+    wait_until("the suspect leads", [&] { return suspect_->is_serving(first_shard); });
+  }
+  // Logs a mismatch without any agreed bucket. Returns the leader.
+  SimulatedNode& dispute_control_state() {
+    drop_scrub_requests();
+    SimulatedNode& leader = wait_for_leader();
+    leader.get_process().post_event([&] {
+      leader.find_replica(first_shard)->get_leader()->append_hash_mismatch({"test", {}, 1});
+    });
+    wait_until("the entry has committed", [&] { return has_conflict(leader); });
+    return leader;
+  }
+  void expect_refused_owner() {
+    EXPECT_THAT(execute_request(open_idle_session(), make_get(Strong, "owner")).status.message,
+                HasSubstr("is damaged"));
+  }
+  void expect_recovery(std::string_view expected_owner = "player:42") {
+    cluster_->end_faults();
+    const auto has_ended = [&] {
+      const SimulatedNode* const leader = cluster_->find_leader(first_shard);
+      return leader != nullptr &&
+             !leader->get_state(first_shard).get_committed().get_hash_mismatch().is_set();
+    };
+    wait_until("the mismatch has ended", has_ended, 120s);
+    EXPECT_EQ(read_value("owner"), expected_owner);
+  }
+
+  SimulatedNode* leader_ = nullptr;
+  SimulatedNode* suspect_ = nullptr;
+  std::vector<SimulatedNode*> followers_;
+  TestSession session_;
+};
+
+TEST_F(LoggedMismatchScenario, OutlastsRestartOfReplicaWhoseStoreWritesNothing) {
+  start_with_frequent_scrubs();
+  filter_messages<ScrubReply>(FilterAction::Drop, [&](const Envelope& envelope, const auto& reply) {
+    if (envelope.source == &suspect_->get_host() && reply.shard == first_shard &&
+        reply.stage == ScrubStage::Hashed && reply.cell_count == 1) {
+      suspect_->get_storage().set_extra_latency(DiskOperation::StoreWrite, 10s);
+    }
+    return false;
+  });
+  wait_for_conflict();
+  drop_scrub_requests();
+  run_for(100ms);
+  suspect_->stop_process(Failure::ProcessCrash);
+  suspect_->get_storage().set_extra_latency(DiskOperation::StoreWrite, 0s);
+  suspect_->start_process();
+  followers_.back()->start_process();
+  elect_suspect();
+
+  expect_refused_owner();
+  EXPECT_TRUE(execute_request(session_, Request(Strong).get_field("~other", "f")).is_ok());
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, OutlastsCheckpointAndRestartOfAllReplicas) {
+  start_with_frequent_scrubs();
+  wait_for_conflict();
+  drop_scrub_requests();
+  run_for(100ms);
+  for (SimulatedNode* node : {leader_, suspect_}) {
+    complete_checkpoint(*node);
+    restart_node(*node);
+  }
+
+  expect_refused_owner();
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, TwoStaleWitnessesOfFiveCauseNoReplayOnRecordThatDiffers) {
+  options_.replica_count = 5;
+  start_with_frequent_scrubs();
+  const std::vector stale_nodes{followers_[2], followers_[3]};
+  const FilterId appends = drop_appends(first_shard, stale_nodes);
+  // Its hash would give the leader's version a majority.
+  filter_messages<ScrubReply>(FilterAction::Drop, [&](const Envelope& envelope, ScrubReply reply) {
+    if (envelope.source != &followers_[1]->get_host()) {
+      return false;
+    }
+    reply.stage = ScrubStage::Ended;
+    get_network().inject_frame(envelope.connection, encode_to_string(ScrubReply::type, reply));
+    return true;
+  });
+  restrict_elections(suspect_);
+  lose_owner(*suspect_);
+  wait_until("the suspect knows of the conflict", [&] { return has_conflict(*suspect_); });
+  filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
+  const PendingReply reply = submit_request(session_, make_claim("player:7"));
+  wait_for_witness_records(stale_nodes, 1);
+  followers_[1]->stop_process(Failure::ProcessCrash);
+  leader_->stop_process(Failure::ProcessCrash);
+  get_network().remove_filter(appends);
+  elect_suspect();
+
+  EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(suspect_->get_counters().replayed_writes, 0);
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, LeaderThatGaveNoHashGivesNoHistoryOfRecordThatDiffers) {
+  start_with_frequent_scrubs();
+  Worker& worker = leader_->get_node().get_worker();
+  const auto read_history = [&] {
+    std::optional<std::string> page;
+    leader_->get_process().post_event([&] {
+      EXPECT_TRUE(worker.get_history_reader()
+                      .add_query({{get_key(), true}, {{first_shard, 1}}},
+                                 [&](std::string_view bytes) { page = bytes; })
+                      .is_ok());
+    });
+    wait_until("the page is complete", [&] { return page.has_value(); });
+    return *page;
+  };
+  ASSERT_THAT(read_history(), HasSubstr("player:42"));
+  // A read error ends its hash, and it cannot hand over.
+  filter_messages<ShardSignal>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  damage_owner(*leader_);
+  lose_owner(*suspect_);
+  wait_until("the scrub has ended", [&] { return has_conflict(*leader_); });
+
+  ASSERT_TRUE(leader_->is_serving(first_shard));
+  EXPECT_TRUE(leader_->get_replica(first_shard).get_hash_mismatch().may_differ(get_key()));
+  EXPECT_THAT(read_history(), testing::Not(HasSubstr("player:42")));
+  leader_->get_storage().clear_damage();
+  suspect_->find_replica(first_shard)->get_integrity().record_damage(CellCondition::Diverged);
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, OutvotedReplicaThatMissesItsVerdictServesNoWrongRecord) {
+  start_with_frequent_scrubs();
+  filter_messages<ScrubRequest>(
+      FilterAction::Drop, [&](const Envelope& envelope, const auto& request) {
+        return envelope.destination == &suspect_->get_host() && request.has_verdict;
+      });
+  lose_owner(*suspect_);
+  wait_until("the suspect has the entry", [&] { return has_conflict(*suspect_); });
+  EXPECT_EQ(read_value("owner"), "player:42");
+  drop_scrub_requests();
+  elect_suspect();
+
+  ASSERT_EQ(get_condition(*suspect_), CellCondition::Intact);
+  expect_refused_owner();
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, CopyOfConfirmedReplicaServesRecordBeforeItsOwnScrub) {
+  start_with_frequent_scrubs();
+  lose_owner(*suspect_);
+  wait_for_condition(*suspect_, CellCondition::Diverged);
+  drop_scrub_requests();
+  wait_for_condition(*suspect_, CellCondition::Unconfirmed);
+  run_for(100ms);
+  restart_node(*suspect_);
+  run_for(1s);
+  elect_suspect();
+
+  ASSERT_TRUE(suspect_->get_state(first_shard).get_committed().get_hash_mismatch().is_set());
+  EXPECT_EQ(read_value("owner"), "player:42");
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, ConflictDoesNotEndForReplicaThatIsAbsentFromTheAgreement) {
+  start_with_frequent_scrubs();
+  wait_for_conflict();
+  suspect_->stop_process(Failure::ProcessCrash);
+  followers_.back()->start_process();
+  wait_until("the others agree", [&] { return !has_conflict(*leader_); });
+  EXPECT_EQ(read_value("owner"), "player:42");
+  drop_scrub_requests();
+  suspect_->start_process();
+  run_for(1s);
+  elect_suspect();
+
+  expect_refused_owner();
+  expect_recovery();
+}
+
+// The absent replica keeps the mismatch in force, so the next leader replays no write to its
+// records.
+TEST_F(LoggedMismatchScenario, KeepsWriteOfConfirmedLeaderThroughFailover) {
+  options_.replica_count = 5;
+  start_with_frequent_scrubs();
+  lose_owner(*suspect_);
+  wait_for_condition(*suspect_, CellCondition::Diverged);
+  suspect_->stop_process(Failure::ProcessCrash);
+  run_for(1s);
+  ASSERT_EQ(read_value("owner"), "player:42");
+  const FilterId appends = drop_appends();
+  const PendingReply reply = submit_request(session_, make_set(Strong, "owner", "player:7"));
+  run_for(20ms);
+  leader_->stop_process(Failure::ProcessCrash);
+  run_for(1ms);
+  get_network().remove_filter(appends);
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  expect_recovery("player:7");
+}
+
+// The confirmed leader executes the write, and its successor would not replay it.
+TEST_F(LoggedMismatchScenario, WriteBehindPendingEntryIsNotFast) {
+  start_with_frequent_scrubs();
+  ASSERT_EQ(read_value("owner"), "player:42");
+  lose_owner(*suspect_);
+  const auto has_entry = [&] {
+    const ShardLeader* const leader = leader_->find_replica(first_shard)->get_leader();
+    return leader != nullptr && leader->get_latest().get_hash_mismatch().is_set();
+  };
+  filter_messages<Append>(FilterAction::Drop, [&](const Envelope&, const auto& append) {
+    return append.shard == first_shard && has_entry();
+  });
+  wait_until("the entry is pending", has_entry);
+  const std::uint64_t write_count = leader_->get_counters().strong_writes;
+  const PendingReply reply = submit_request(session_, make_set(Strong, "owner", "player:7"));
+  wait_for_witness_records(followers_, 1);
+  run_for(20ms);
+
+  ASSERT_GT(leader_->get_counters().strong_writes, write_count);
+  EXPECT_FALSE(reply->has_value());
+  get_network().end_faults();
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  expect_recovery("player:7");
+}
+
+TEST_F(LoggedMismatchScenario, SubscriptionGetsGapInsteadOfEarlierEntriesOfRecordThatDiffers) {
+  start_with_frequent_scrubs();
+  std::vector<NotificationKind> kinds;
+  session_.client->subscribe_key(
+      get_key(), [&](const Notification& notification) { kinds.push_back(notification.kind); },
+      /*is_recorded=*/false);
+  wait_until("it has subscribed", [&] { return !kinds.empty(); });
+  filter_messages<ChangeNotice>(FilterAction::Drop,
+                                [](const Envelope&, const auto&) { return true; });
+  filter_requests(FilterAction::Drop, RequestKind::Subscribe);
+  write_value("coins", "150");
+  wait_for_conflict();
+  drop_scrub_requests();
+  followers_.back()->start_process();
+  elect_suspect();
+  get_network().end_faults();
+  drop_scrub_requests();
+  wait_until("it has resumed", [&] { return kinds.size() > 1; });
+
+  EXPECT_EQ(kinds[1], NotificationKind::Gap);
+  session_.client->crash_process(Failure::ProcessCrash);
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, CommitsNoPreparedEffectsWhileControlStatesMayDiffer) {
+  options_.shard_count = 2;
+  start_cluster();
+  const FilterId commits = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(open_session(), make_set(Strong, "owner", "player:42")
+                                                  .set_field(get_key(second_shard), "coins", "5"))
+                  .is_ok());
+  const ControlState& committed = dispute_control_state().get_state(first_shard).get_committed();
+  get_network().remove_filter(commits);
+  run_for(10s);
+
+  EXPECT_FALSE(committed.get_locks().is_empty());
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, RetryGetsNoStoredOutcomeWhileControlStatesMayDiffer) {
+  start_cluster();
+  const TestSession session = open_session(/*use_witnesses=*/false);
+  const FilterId replies = filter_messages<ClientReply>(
+      FilterAction::Drop, [&](const Envelope& envelope, const auto& /*reply*/) {
+        return envelope.destination == &session.get_host();
+      });
+  const PendingReply reply = submit_request(session, make_set(Strong, "owner", "player:42"));
+  run_for(50ms);
+  const SimulatedNode& leader = dispute_control_state();
+  get_network().remove_filter(replies);
+  get_network().reset_connections(session.get_host(), leader.get_host());
+
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::Indeterminate);
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, ConflictOfClusterVersion3GetsEntryAfterUpgrade) {
+  options_.cluster_version = 3;
+  start_with_frequent_scrubs();
+  wait_for_conflict();
+  run_for(1s);
+  drop_scrub_requests();
+  restart_node(*leader_);
+  restart_node(*suspect_);
+  run_for(2s);
+  const ControlState& committed = suspect_->get_state(first_shard).get_committed();
+  ASSERT_FALSE(committed.get_hash_mismatch().is_set());
+  cluster_->raise_cluster_version();
+  run_for(1s);
+
+  EXPECT_TRUE(committed.get_hash_mismatch().may_differ(get_key()));
+  expect_refused_owner();
+  expect_recovery();
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
