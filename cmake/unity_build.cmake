@@ -6,8 +6,6 @@ set(tandemkv_unity_group_size 9)
 function(tandemkv_group_sources target directory)
   get_target_property(sources ${target} SOURCES)
   list(FILTER sources INCLUDE REGEX "\\.cc$")
-  # tests/upgrade replaces this object file.
-  list(FILTER sources EXCLUDE REGEX "feature_level\\.cc$")
   foreach(source ${sources})
     cmake_path(ABSOLUTE_PATH source BASE_DIRECTORY ${directory})
     cmake_path(GET source PARENT_PATH source_directory)

@@ -83,6 +83,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [shard-creation](operations/shard-creation.md): How version 0.1.0 created shards
 - [failure-domain-names](operations/failure-domain-names.md): Parsing the names of hosts and zones
 - [stored-settings](operations/stored-settings.md): Settings that the cluster stores
+- [cluster-version](operations/cluster-version.md): One cluster version, and the upgrade policy
 - [process-lifecycle](operations/process-lifecycle.md): Finding, starting and stopping node processes
 - [backup-cut](operations/backup-cut.md): A consistent cut for backups
 - [backup-at-size](operations/backup-at-size.md): Parallel, compressed backups that yield to players

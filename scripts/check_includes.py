@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Fails if a directory of src/ includes a later layer, or if modules include each other in a cycle.
 
+Only MIGRATION_CALLERS may include src/migration/, which keeps old formats off the request path.
 A module is a header with the source file of the same name. Usage: check_includes.py [ROOT]
 """
 
@@ -8,6 +9,15 @@ import graphlib
 import re
 import sys
 from pathlib import Path
+
+# They open stored data or run in the background.
+MIGRATION_CALLERS = {
+    "backup/backup_reader",
+    "node/node",
+    "server/server",
+    "store/posix/store_opening",
+    "store/tables/catalog_log",
+}
 
 
 def read_layers(root: Path) -> list[str]:
@@ -26,7 +36,10 @@ def find_violations(root: Path) -> list[str]:
         for header in map(Path, re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE)):
             if header.parts[0] == "tandemkv":
                 continue
-            if header.parts[0] not in layers[:layers.index(name.parts[0]) + 1]:
+            if header.parts[0] == "migration" != name.parts[0]:
+                if module not in MIGRATION_CALLERS or name.suffix != ".cc":
+                    violations.append(f"src/{name} includes {header}, but is no migration caller")
+            elif header.parts[0] not in layers[:layers.index(name.parts[0]) + 1]:
                 violations.append(f"src/{name} includes {header}, which is not in an earlier layer")
             graph.setdefault(module, set()).update({str(header.with_suffix(""))} - {module})
     try:

@@ -96,7 +96,7 @@ void IdempotencyWorkload::submit_attempt(Order& order, std::int64_t amount, Dura
   if (random_.draw_boolean(0.3)) {
     request.set_decider(random_.draw_item(order.wallets));
   }
-  // Without retries, the key's shard is the decider (I2), as for a client of release 0.2.0.
+  // Without retries, the key's shard is the decider (I2).
   request.set_conflict_retry(random_.draw_boolean(0.8));
   SimulatedClient* const client = random_.draw_item(clients_);
   const SessionId session = client->open_unrecorded_session();

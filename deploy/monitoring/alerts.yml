@@ -3,10 +3,10 @@ groups:
     rules:
       # A leader that is not scraped is no outage. A replica must miss it too, or so many nodes
       # must be down or empty that none of its replicas may be left to say so. A leader that cannot
-      # serve does not count. Release 0.2 lacks tandemkv_unavailable_shards.
+      # serve does not count.
       - alert: TandemKVShardUnavailable
         expr: >-
-          sum by (cluster) (tandemkv_leaders - tandemkv_unavailable_shards or tandemkv_leaders)
+          sum by (cluster) (tandemkv_leaders - tandemkv_unavailable_shards)
           < max by (cluster) (tandemkv_cluster_shards)
           and (sum by (cluster) (tandemkv_leaderless_replicas) > 0
           or sum by (cluster) (tandemkv_unavailable_shards) > 0

@@ -41,8 +41,6 @@ enum class Consistency : std::uint8_t { Causal = 0, Strong = 1 };
 struct IdempotencyKey {
   std::string key;
   std::chrono::milliseconds time_to_live = default_idempotency_time_to_live;
-  // The gateway of release 0.1 stored key per first key of a command. Empty: that of the request.
-  std::string first_key;
 };
 
 // A list of operations that run in order and take effect all together or not at all. Each sees the

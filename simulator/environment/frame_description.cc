@@ -145,8 +145,6 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<AppendReply>("AppendReply", body);
     case MessageType::StreamReply:
       return FieldPrinter::describe_message<StreamReply>("StreamReply", body);
-    case MessageType::ClosedLoopNotice:
-      return "ClosedLoopNotice";
     case MessageType::VoteRequest:
       return FieldPrinter::describe_message<VoteRequest>("VoteRequest", body);
     case MessageType::VoteReply:

@@ -13,7 +13,7 @@ namespace tandemkv {
 
 inline constexpr std::string_view backup_magic = "TandemKV backup ";
 inline constexpr std::string_view backup_version = "3\n";
-// Of a backup with BackupSummary::is_time_imprecise, which release 0.3.0 cannot decode.
+// Of a backup with BackupSummary::is_time_imprecise.
 inline constexpr std::string_view imprecise_backup_version = "4\n";
 
 struct BackupSummary {

@@ -6,10 +6,10 @@
 #include <fstream>
 #include <set>
 
-#include "backup/legacy_backup.h"
 #include "common/check.h"
 #include "common/file_error.h"
 #include "common/keys.h"
+#include "migration/legacy_backup.h"
 #include "wire/codec.h"
 
 namespace tandemkv {

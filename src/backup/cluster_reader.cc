@@ -25,21 +25,18 @@ std::string encode_hex(std::string_view bytes) {
   return absl::BytesToHexString({bytes.data(), bytes.size()});
 }
 
-// A node of release 0.2.0 always sends the pairs, and no hash.
 Result<Answer> parse_answer(Holder holder, bool is_hash_only, Result<std::string>& body) {
   if (!body.is_ok()) {
     return body.get_status();
   }
   CellsReply reply;
-  const bool is_decoded = decode_fields(*body, reply);
-  const std::uint64_t hash =
-      is_hash_only && reply.hash != 0 ? reply.hash : hash_chunk(reply.pairs, reply.cursor);
-  if (!is_decoded || (reply.hash != 0 && reply.hash != hash)) {
+  if (!decode_fields(*body, reply) ||
+      (!is_hash_only && reply.hash != hash_chunk(reply.pairs, reply.cursor))) {
     return make_error(ErrorCode::IoError,
                       "the data received from node {} differs from what its replicas have hashed",
                       holder.node);
   }
-  return Answer{holder, hash, is_hash_only ? "" : std::move(*body)};
+  return Answer{holder, reply.hash, is_hash_only ? "" : std::move(*body)};
 }
 
 // Returns nothing while the answers of the remaining holders could change the result.

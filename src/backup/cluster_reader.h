@@ -39,7 +39,6 @@ class ClusterReader final : public RecordSource {
   Result<std::string> read_chunk(AdminClient& client, ShardId shard, std::string_view key_prefix,
                                  std::string_view cursor);
 
-  // A node of release 0.2.0 ends a snapshot when the connection that last used it closes.
   const std::vector<std::unique_ptr<AdminClient>> job_clients_;
   AdminClient& admin_;
   ClusterSnapshot snapshot_;

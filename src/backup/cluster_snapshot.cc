@@ -272,7 +272,7 @@ void ClusterSnapshot::refresh_holders() {
       if (found != shards_.end() && found->second.position == parse_position(item) &&
           !found->second.defects.contains(node)) {
         found->second.holders.push_back({node, item.value("is_intact", false),
-                                         item.value("transaction_hash", std::uint64_t{0})});
+                                         item.at("transaction_hash").get<std::uint64_t>()});
       }
     }
   });
@@ -396,7 +396,7 @@ Result<TransactionsReply> ClusterSnapshot::read_transactions(ShardId shard) {
     const AdminCall call = make_call(holders.front().node, "read_transactions", shard);
     const Result<std::string> body = admin_.execute_calls({call}, snapshot_read_timeout).front();
     const auto has_other_hash = [&](const Holder& holder) {
-      return holder.transaction_hash != 0 && holder.transaction_hash != hash_bytes(*body);
+      return holder.transaction_hash != hash_bytes(*body);
     };
     if (!body.is_ok()) {
       discard_holder(call.node, shard, body.get_status());

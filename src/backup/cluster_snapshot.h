@@ -29,7 +29,7 @@ class ClusterSnapshot {
   struct Holder {
     NodeId node = NodeId::None;
     bool is_intact = false;
-    std::uint64_t transaction_hash = 0;  // Of its TransactionsReply. 0 from release 0.2.0.
+    std::uint64_t transaction_hash = 0;  // Of its TransactionsReply.
   };
   struct ShardSnapshot {
     Position position;

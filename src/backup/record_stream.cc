@@ -5,7 +5,19 @@
 #include <atomic>
 #include <future>
 
+#include "wire/operations.h"
+
 namespace tandemkv {
+
+Status visit_operations(std::string_view encoded_operations,
+                        const OperationHandler& handle_operation) {
+  std::vector<Operation> operations;
+  Status status = decode_operations(encoded_operations, operations);
+  for (std::size_t index = 0; index < operations.size() && status.is_ok(); ++index) {
+    status = handle_operation(operations[index]);
+  }
+  return status;
+}
 
 Result<std::uint64_t> copy_records(RecordSource& source, std::string_view key_prefix,
                                    std::size_t job_count, const SinkFactory& make_sink,

@@ -20,6 +20,10 @@ using OperationHandler = std::function<Status(const Operation&)>;
 // Receives one line of text, many times per second.
 using ProgressHandler = std::function<void(std::string_view)>;
 
+// Passes each of encoded_operations, which are at most max_operation_count, if all are valid.
+Status visit_operations(std::string_view encoded_operations,
+                        const OperationHandler& handle_operation);
+
 class RecordSource {
  public:
   virtual ~RecordSource() = default;

@@ -4,7 +4,6 @@
 #include <set>
 #include <utility>
 
-#include "backup/feature_check.h"
 #include "backup/record_loader.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
@@ -88,9 +87,6 @@ Result<bool> has_deadline_passed(Session& session, std::string_view key, std::in
       .set_field(key, "", "")
       .add_operation({.kind = OperationKind::ExpireAt, .key = key, .integer = deadline_ms});
   const Reply reply = execute_with_retries(session, preview.get_time_to_live(key));
-  if (reply.status.code == ErrorCode::InvalidArgument) {
-    return false;  // A leader of release 0.2.0 has no preview. The description shows the deadline.
-  }
   return reply.is_ok() ? Result(reply.results.back().get_integer() == 0) : reply.status;
 }
 
@@ -230,12 +226,6 @@ Status Rollback::select_records(BackupReader& backup, const KeySelection& select
       if (Status status = select_keys(backup, name, names == &selection.keys); !status.is_ok()) {
         return status;
       }
-    }
-  }
-  FeatureCheck check(client_);
-  for (const auto& [key, record] : records_) {
-    if (Status status = check.check_operations(record.get_operations()); !status.is_ok()) {
-      return status;
     }
   }
   return records_.empty() ? make_error(ErrorCode::InvalidArgument,

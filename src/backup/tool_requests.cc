@@ -29,12 +29,6 @@ Status check_deletion_target(std::string_view name) {
              : check_key_writable(name);
 }
 
-bool is_unknown_kind_error(const Status& status) {
-  return status.code == ErrorCode::InvalidArgument &&
-         status.message.find(" is unknown") != std::string::npos &&
-         status.message.find("kind=") != std::string::npos;
-}
-
 Reply execute_with_retries(Session& session, Request request, std::chrono::milliseconds timeout) {
   request.set_timeout(timeout);
   for (const auto deadline = std::chrono::steady_clock::now() + timeout - retry_interval;;
@@ -74,11 +68,6 @@ Status scan_keys(Client& client, const ScanOptions& options,
                          options.key_prefix, *cursor, max_scan_key_count};
     const Reply reply = execute_with_retries(
         session, Request(options.consistency).add_operation(scan), options.timeout);
-    if (is_unknown_kind_error(reply.status)) {
-      return {
-          ErrorCode::InvalidArgument,
-          "a shard's leader runs release 0.2.0, which has no key scan; upgrade all nodes first"};
-    }
     if (!reply.is_ok() || !handle_keys(reply.results.front().elements)) {
       return reply.status;
     }

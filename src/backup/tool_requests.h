@@ -30,9 +30,6 @@ bool is_deleted_by_prefix(std::string_view key, std::string_view key_prefix);
 // Fails if no command may delete or roll back the records with the key or key prefix `name`.
 Status check_deletion_target(std::string_view name);
 
-// True if a node of an earlier release has refused a kind of operation that it lacks.
-bool is_unknown_kind_error(const Status& status);
-
 // Blocks, and repeats request while it is refused, for up to timeout.
 Reply execute_with_retries(Session& session, Request request,
                            std::chrono::milliseconds timeout = tool_request_timeout);

@@ -1,7 +1,6 @@
 #include <mutex>
 
 #include "backup/backup_reader.h"
-#include "backup/feature_check.h"
 #include "backup/output_file.h"
 #include "backup/record_formatter.h"
 #include "backup/record_loader.h"
@@ -89,9 +88,9 @@ Status run_export(const ExportOptions& options) {
                         !backup->get_summary().is_time_imprecise, options, output);
 }
 
-// Returns the number of selected records. check and loader may be null.
+// Returns the number of selected records. loader may be null.
 Result<std::uint64_t> read_records(const std::filesystem::path& path, std::string_view key_prefix,
-                                   FeatureCheck* check, RecordLoader* loader) {
+                                   RecordLoader* loader) {
   constexpr std::uint64_t progress_period = 10000;
   ProgressPrinter report_progress;
   std::uint64_t record_count = 0;
@@ -107,10 +106,6 @@ Result<std::uint64_t> read_records(const std::filesystem::path& path, std::strin
     Status load_status;
     if (const auto operations = record->get_operations();
         operations[0].key.starts_with(key_prefix)) {
-      if (load_status = check ? check->check_operations(operations) : Status();
-          !load_status.is_ok()) {
-        return load_status;
-      }
       ++record_count;
       for (const Operation& operation : operations) {
         load_status = loader ? loader->add_operation(operation) : Status();
@@ -123,8 +118,8 @@ Result<std::uint64_t> read_records(const std::filesystem::path& path, std::strin
 
 Status run_import(const ExportOptions& options) {
   const std::filesystem::path& path = options.path;
-  const auto check_file = [&](FeatureCheck* check) -> Result<std::uint64_t> {
-    Result<std::uint64_t> count = read_records(path, options.key_prefix, check, nullptr);
+  const auto check_file = [&]() -> Result<std::uint64_t> {
+    Result<std::uint64_t> count = read_records(path, options.key_prefix, nullptr);
     if (!count.is_ok()) {
       return make_error(count.get_status().code, "{}; nothing was imported",
                         count.get_status().message);
@@ -132,7 +127,7 @@ Status run_import(const ExportOptions& options) {
     return count;
   };
   if (options.is_dry_run) {
-    const Result<std::uint64_t> count = check_file(nullptr);
+    const Result<std::uint64_t> count = check_file();
     if (count.is_ok()) {
       fmt::print("Would import {} records.\n", *count);
     }
@@ -142,10 +137,9 @@ Status run_import(const ExportOptions& options) {
   if (!client.is_ok()) {
     return client.get_status();
   }
-  FeatureCheck check(*client);
   // A pipe can be read only once.
   if (std::error_code error; path != standard_stream_path && !is_other(path, error)) {
-    if (const Result<std::uint64_t> count = check_file(&check); !count.is_ok()) {
+    if (const Result<std::uint64_t> count = check_file(); !count.is_ok()) {
       return count.get_status();
     }
   }
@@ -153,7 +147,7 @@ Status run_import(const ExportOptions& options) {
     return status;
   }
   RecordLoader loader(*client);
-  const Result<std::uint64_t> count = read_records(path, options.key_prefix, &check, &loader);
+  const Result<std::uint64_t> count = read_records(path, options.key_prefix, &loader);
   if (const Status status = loader.finish_records(); !status.is_ok()) {
     return make_error(status.code, "{}; the import is incomplete, so repeat it", status.message);
   }

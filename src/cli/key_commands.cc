@@ -1,6 +1,5 @@
 #include <absl/strings/escaping.h>
 
-#include "backup/feature_check.h"
 #include "backup/record_loader.h"
 #include "backup/selection_transaction.h"
 #include "backup/tool_requests.h"
@@ -95,9 +94,6 @@ Status run_deletion(const KeyOptions& options) {
   Result<Client> client = open_tool_client(options.connection);
   if (!client.is_ok()) {
     return client.get_status();
-  }
-  if (Status status = FeatureCheck(*client).check_prefix(options.key_prefix); !status.is_ok()) {
-    return status;
   }
   if (Status status = fence_ended_commands(*client, {options.key_prefix}); !status.is_ok()) {
     return status;

@@ -4,7 +4,6 @@
 #include <ctime>
 
 #include "backup/expired_records.h"
-#include "backup/feature_check.h"
 #include "backup/record_loader.h"
 #include "backup/rollback.h"
 #include "backup/tool_requests.h"
@@ -157,16 +156,6 @@ Status invalidate_outcomes(Client& client, const BackupReader& backup) {
   return loader.finish_records();
 }
 
-// Rollback tests the shards of --key, which needs no scan.
-Status check_features(Client& client, const RestoreOptions& options) {
-  FeatureCheck check(client);
-  Status status = options.has_selection() ? Status() : check.check_prefix("");
-  for (const std::string& key_prefix : options.selection.key_prefixes) {
-    status = status.is_ok() ? check.check_prefix(key_prefix) : status;
-  }
-  return status;
-}
-
 Status fence_selection(Client& client, const RestoreOptions& options) {
   const KeySelection& selection = options.selection;
   return options.has_selection()
@@ -276,9 +265,6 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   Result<Client> client = open_tool_client(connection);
   if (!client.is_ok()) {
     return client.get_status();
-  }
-  if (Status status = check_features(*client, options); !status.is_ok()) {
-    return status;
   }
   if (Status status = options.is_dry_run ? Status() : fence_selection(*client, options);
       !status.is_ok()) {

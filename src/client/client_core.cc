@@ -72,11 +72,6 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
     } else if (ShardInfo info; decode_message(payload, info)) {
       context.client_expiry = Duration(info.client_expiry_us);
       context.cluster_version = std::max(context.cluster_version, info.cluster_version);
-      // A node of release 0.2 never names the fields, so any field may be one of them.
-      if (StrongOnlyFields& fields = context.strong_only_fields;
-          info.has_strong_only_fields && fields.settings_version == 0 && fields.patterns.empty()) {
-        fields.patterns = {"*"};
-      }
       router.handle_shard_info(link, info);
     } else if (subscriptions && decode_message(payload, change_notice_)) {
       subscriptions->handle_notice(change_notice_);

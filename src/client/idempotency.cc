@@ -56,9 +56,6 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
   if (Status status = validate_idempotency_keys(request.get_idempotency_keys()); !status.is_ok()) {
     return status;
   }
-  if (shard_tags_.empty()) {
-    shard_tags_ = make_key_per_shard(shard_count_);
-  }
   record_keys_.clear();
   std::vector<Operation> checks;
   std::vector<Operation> claims;
@@ -69,11 +66,7 @@ Status IdempotencyPlanner::insert_operations(const Request& request,
   const std::int64_t mode = keys.size() > 1 ? success_only_mode : 0;
   for (const IdempotencyKey& key : keys) {
     const std::string& record = record_keys_.emplace_back(make_idempotency_record_key(key.key));
-    const std::string_view first_key = key.first_key.empty() ? operations[0].key : key.first_key;
-    const std::string& version_1_record = record_keys_.emplace_back(make_version_1_record_key(
-        key.key, first_key, shard_tags_[to_integer(get_key_shard(first_key, shard_count_))]));
     checks.push_back({OperationKind::RequireUnclaimed, record, outcome_field});
-    checks.push_back({OperationKind::RequireUnclaimed, version_1_record, version_1_field});
     const bool is_first = claims.empty();
     claims.push_back({Set, record, outcome_field, applied_marker});
     claims.push_back({ExpireAfter, record, {}, {}, key.time_to_live.count()});

@@ -24,15 +24,11 @@ Status validate_idempotency_keys(const std::vector<IdempotencyKey>& keys);
 // Adds the operations that test and claim the idempotency keys of a request.
 class IdempotencyPlanner {
  public:
-  explicit IdempotencyPlanner(std::uint32_t shard_count) : shard_count_(shard_count) {}
-
   // Inserts them before operations, which are those of request. They are valid until the next call.
   // Returns InvalidArgument if request cannot have its keys.
   Status insert_operations(const Request& request, std::vector<Operation>& operations);
 
  private:
-  std::uint32_t shard_count_;
-  std::vector<std::string> shard_tags_;  // Empty before the first call.
   std::deque<std::string> record_keys_;
 };
 

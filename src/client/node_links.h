@@ -28,7 +28,6 @@ struct NodeLink {
   bool is_refused = false;          // last_error is about credentials or the configuration.
   bool is_foreign = false;          // last_error says that the node belongs to another cluster.
   std::uint32_t failure_count = 0;  // Connections that ended since the node last answered.
-  std::uint32_t feature_level = 0;  // ShardInfo::sender_feature_level.
   Status last_error;
   Instant reconnect_time;
   Instant frame_time;  // Of the last frame from the node.

@@ -23,25 +23,19 @@ void ReplicaPoll::reset_poll(Position view, const std::vector<NodeLink*>& voters
   view_ = view;
   voter_count_ = voters.size();
   silent_voters_.assign(voters.begin(), voters.end());
-  answer_times_ms_.clear();
   counter_ = {};
 }
 
-void ReplicaPoll::add_answer(const NodeLink& sender, Trust trust, std::int64_t time_ms) {
+void ReplicaPoll::add_answer(const NodeLink& sender, Trust trust) {
   auto* const voter = std::find(silent_voters_.begin(), silent_voters_.end(), &sender);
   if (voter != silent_voters_.end()) {
     silent_voters_.erase(voter);
-    answer_times_ms_.push_back(time_ms);
     counter_.add_voter(trust);
   }
 }
 
-bool ReplicaPoll::has_superquorum(std::int64_t deadline_ms) const {
-  const auto precedes_deadline = [&](std::int64_t time_ms) {
-    return deadline_ms == 0 || time_ms < deadline_ms;
-  };
-  return static_cast<std::size_t>(std::ranges::count_if(answer_times_ms_, precedes_deadline)) >=
-         get_superquorum(voter_count_);
+bool ReplicaPoll::has_superquorum() const {
+  return voter_count_ - silent_voters_.size() >= get_superquorum(voter_count_);
 }
 
 bool ReplicaPoll::has_quorum() const { return counter_.has_quorum(voter_count_); }

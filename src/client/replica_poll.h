@@ -18,20 +18,18 @@ class ReplicaPoll {
  public:
   // Discards all answers. With an unset view, the poll counts nothing.
   void reset_poll(Position view = {}, const std::vector<NodeLink*>& voters = {});
-  // Ignores a repeated answer, and one from outside the view. time_ms is that of a witness record.
-  void add_answer(const NodeLink& sender, Trust trust, std::int64_t time_ms = 0);
+  // Ignores a repeated answer, and one from outside the view.
+  void add_answer(const NodeLink& sender, Trust trust);
 
   [[nodiscard]] Position get_view() const { return view_; }
   [[nodiscard]] const auto& get_silent_voters() const { return silent_voters_; }
-  // S3, X5. Counts only the answers from before deadline_ms, unless that is 0.
-  [[nodiscard]] bool has_superquorum(std::int64_t deadline_ms) const;
-  [[nodiscard]] bool has_quorum() const;  // S5: the leader had not been replaced.
+  [[nodiscard]] bool has_superquorum() const;  // S3.
+  [[nodiscard]] bool has_quorum() const;       // S5: the leader had not been replaced.
 
  private:
   Position view_;
   std::size_t voter_count_ = 0;
   absl::InlinedVector<NodeLink*, 6> silent_voters_;
-  absl::InlinedVector<std::int64_t, 6> answer_times_ms_;
   QuorumCounter counter_;
 };
 

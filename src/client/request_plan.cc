@@ -191,7 +191,7 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
   if (const std::string& decider = request.get_decider(); !decider.empty()) {
     if (std::ranges::find(shards_, get_shard(decider)) != shards_.end()) {
       plan.named_decider = get_shard(decider);
-    } else if (!plan.has_idempotency_key) {  // Release 0.2.0 accepts any decider with a key.
+    } else if (!plan.has_idempotency_key) {  // With a key, such a decider is ignored.
       return make_error(ErrorCode::InvalidArgument, "no operation is on the shard of decider={}",
                         quote_bytes(decider));
     }

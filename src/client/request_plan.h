@@ -54,8 +54,7 @@ struct RequestPlan {
 
 class RequestPlanner {
  public:
-  explicit RequestPlanner(const ClientContext& context)
-      : context_(context), idempotency_planner_(context.shard_count) {}
+  explicit RequestPlanner(const ClientContext& context) : context_(context) {}
 
   // Returns InvalidArgument if request cannot run.
   // fixed_shard, if set, is the shard of every key.

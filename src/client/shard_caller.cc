@@ -343,7 +343,7 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
     case ReplyKind::Accepted:
     case ReplyKind::ProbeAnswer:
       if (reply.term == call.request.term && has_committed_views(call, reply)) {
-        call.poll.add_answer(sender, reply.trust, reply.time_ms);
+        call.poll.add_answer(sender, reply.trust);
         complete_if_confirmed(call);
       }
       break;
@@ -394,8 +394,7 @@ void ShardCaller::handle_provisional_reply(Call& call, NodeLink& sender, const C
 
 void ShardCaller::complete_if_confirmed(Call& call) {
   if (!call.has_leader_reply ||
-      !(call.has_witness_records ? call.poll.has_superquorum(call.leader_reply.time_ms)
-                                 : call.poll.has_quorum())) {
+      !(call.has_witness_records ? call.poll.has_superquorum() : call.poll.has_quorum())) {
     return;
   }
   const std::string result = std::move(call.leader_result);

@@ -143,7 +143,6 @@ void ShardRouter::add_call(ShardId shard) {
 
 void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
-  sender.feature_level = info.sender_feature_level;
   if (!context_.is_in_node &&
       (contradicts_leader(info, {route.term, route.leader_boot_id}) ||
        route.rollback_detector.add_report(sender.node, info, route.view, context_.get_time()))) {
@@ -162,8 +161,8 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   }
   if (route.lookup_target == &sender) {
     route.lookup_target = nullptr;
-    // A connection's first lookup starts no watch, and a node of feature level 1 has none.
-    if (confirms_leader && &sender != route.leader && sender.is_ready && info.feature_level >= 2) {
+    // A connection's first lookup starts no watch.
+    if (confirms_leader && &sender != route.leader && sender.is_ready) {
       COVER_BRANCH("H8_leader_watched");
       route.watched_replica = &sender;
       route.next_lookup_time = context_.get_time() + watched_lookup_interval;
@@ -196,22 +195,6 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   route.outage_detector.clear_reports();
   const bool is_new_leader =
       info.term > route.term || (info.term == route.term && route.leader == nullptr);
-  // T6. A level counts only from a leader, and only in its term. A later one than 2 also shows that
-  // the shard has committed level 2, which a node of release 0.3.0 reports without that.
-  const auto get_committed_level = [](std::uint32_t level) {
-    return level > parallel_commit_feature_level ? parallel_commit_feature_level : 0;
-  };
-  route.highest_feature_level =
-      std::max({route.highest_feature_level, route.feature_level, info.feature_level});
-  if (info.term > route.term) {
-    route.feature_level = get_committed_level(route.feature_level);
-  }
-  if (info.view == route.view) {
-    const bool is_from_leader = sender.node == info.leader && info.term >= route.term;
-    route.feature_level =
-        std::max(route.feature_level,
-                 is_from_leader ? info.feature_level : get_committed_level(info.feature_level));
-  }
   if (!is_new_leader) {
     return;
   }
@@ -238,7 +221,6 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   }
   if (&sender == route.leader) {
     route.progress_time = now;
-    route.feature_level = std::max(route.feature_level, reply.feature_level);
     // The refusal of a DiscardResults, for which no call waits.
     if (reply.kind == ReplyKind::NotLeader && route.call_count == 0) {
       route.leader = nullptr;

@@ -25,9 +25,7 @@ struct ShardRoute {
   std::vector<NodeLink*> voters;     // Of view. Empty while view is unset.
   std::vector<NodeLink*> placement;  // From a cluster map; only a target of lookups.
   ClientId client_floor;
-  LogIndex commit_index = 0;                // R10: the highest in the replies of term.
-  std::uint32_t feature_level = 0;          // T6: what all members have, by the present leader.
-  std::uint32_t highest_feature_level = 0;  // In any report. The present leader may lack it.
+  LogIndex commit_index = 0;  // R10: the highest in the replies of term.
 
   std::uint32_t call_count = 0;  // Calls that need the leader. With none, there are no lookups.
   Instant progress_time;         // The leader's last reply, or when call_count left 0.

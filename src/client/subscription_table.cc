@@ -204,14 +204,8 @@ void SubscriptionTable::handle_result(Stream& stream, bool is_reset, std::size_t
         stream.timer,
         context_.get_time() +
             context_.draw_backoff(initial_retry_delay, stream.failure_count++, max_retry_delay));
-    if (result.reply.kind == ReplyKind::Invalid) {
-      fail_keys(stream, list_keys(stream),
-                make_error(result.status.code,
-                           "the leader of shard {} refused the subscription, which needs nodes of "
-                           "version 0.3.0 or later: {}",
-                           stream.shard, result.status.message));
-    } else if (result.status.code == ErrorCode::InvalidArgument ||
-               result.status.code == ErrorCode::Unauthorized) {
+    if (result.status.code == ErrorCode::InvalidArgument ||
+        result.status.code == ErrorCode::Unauthorized) {
       fail_keys(stream, list_keys(stream), result.status);
     }
     return;

@@ -65,9 +65,6 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
       transaction->parts[index].id = ids_.allocate_id(shard);
       transaction->listed_parts.push_back({shard, transaction->parts[index].id});
     }
-    if (const NodeLink* leader = router_.get_route(plan.parts.front().shard).leader) {
-      transaction->first_leader_level = leader->feature_level;
-    }
     transaction->deferral_timer.callback = [this, attempt = transaction.get()] {
       defer_cancellation(*attempt);
     };
@@ -117,8 +114,7 @@ void TransactionCoordinator::release_leases(const TransactionPointer& transactio
   }
 }
 
-// T10. A repeated attempt has a decider, whose part is the only one that T4 cancels. A leader below
-// feature level 3 answers with Invalid, for which no call waits.
+// T10. A repeated attempt has a decider, whose part is the only one that T4 cancels.
 void TransactionCoordinator::defer_cancellation(Transaction& transaction) {
   const Instant now = context_.get_time();
   const Instant end_time =
@@ -153,11 +149,7 @@ void TransactionCoordinator::advance_attempt(const TransactionPointer& transacti
     if (context_.is_closed) {
       reply.status = {ErrorCode::Unavailable, "the client was closed"};
     } else if (sent_count == prepare_count && transaction->plan.has_idempotency_key) {
-      // The refusal is stored, so it must not follow from a leader that has not reported yet.
-      const ShardRoute& route = router_.get_route(transaction->plan.parts.front().shard);
-      reply.status = transaction->votes.enforce_size_limit(
-          transaction->plan, std::max({route.feature_level, route.highest_feature_level,
-                                       transaction->first_leader_level}));
+      reply.status = transaction->votes.enforce_size_limit(transaction->plan);
     }
   }
   if (sent_count == part_count || !reply.is_ok() || transaction->has_vote(Vote::No)) {

@@ -71,10 +71,9 @@ class TransactionCoordinator {
   struct Transaction : TransactionAttempt {
     CallCallback callback;
     AttemptPlan order;
-    Instant start_time;                    // When its first part was sent.
-    QueuedTimer deferral_timer;            // T10: for the next renewal.
-    std::uint32_t first_leader_level = 0;  // The feature level of the first part's leader.
-    std::int64_t lease_id = 0;             // 0 if leases is empty.
+    Instant start_time;          // When its first part was sent.
+    QueuedTimer deferral_timer;  // T10: for the next renewal.
+    std::int64_t lease_id = 0;   // 0 if leases is empty.
     std::vector<ShardLease> leases;
     absl::InlinedVector<Part, 4> parts;  // As in plan.
     // The parts that keep their results (T4): the decider's, or all. The first is the transaction's

@@ -70,8 +70,7 @@ bool TransactionPlanner::can_list_parts(const RequestPlan& plan,
   return plan.retries_conflicts && !history.has_large_result &&
          plan.parts.size() <= max_listed_part_count &&
          std::ranges::all_of(plan.parts, [&](const RequestPart& part) {
-           const ShardRoute& route = router_.get_route(part.shard);
-           return route.has_ready_leader() && route.feature_level >= parallel_commit_feature_level;
+           return router_.get_route(part.shard).has_ready_leader();
          });
 }
 
@@ -120,10 +119,8 @@ bool TransactionPlanner::needs_leases(const RequestPlan& plan,
                               ? history.conflict_count > 0
                               : retries_per_wait < history.conflict_count &&
                                     plan.has_idempotency_key && !can_list_parts(plan, history);
-  // A leader before release 0.3.2 would make each part wait for its own lease.
   return is_starved && std::ranges::all_of(plan.parts, [&](const RequestPart& part) {
-           const ShardRoute& route = router_.get_route(part.shard);
-           return route.has_ready_leader() && route.leader->feature_level != 0;
+           return router_.get_route(part.shard).has_ready_leader();
          });
 }
 
@@ -131,11 +128,8 @@ AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan,
                                              const AttemptHistory& history) {
   const RequestPart* const decider =
       is_parallel(plan, history) ? nullptr : &choose_decider(plan, history);
-  // A leader of 0.2.0 would give the lock to a waiting prepare after its abort or its client's
-  // crash.
   const auto is_queued = [&](const RequestPart& part) {
-    return plan.retries_conflicts && get_score(part) > 0 &&
-           router_.get_route(part.shard).feature_level >= parallel_commit_feature_level;
+    return plan.retries_conflicts && get_score(part) > 0;
   };
   AttemptPlan attempt;
   auto& indexes = attempt.part_indexes;
@@ -159,7 +153,7 @@ AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan,
         return part.shard > decider->shard && !part.record_hashes.empty();
       })) {
     attempt.uses_leases = needs_leases(plan, history);
-    // Release 0.2.0 accepts no added field in a witness record.
+    // G4: only the leader knows the leases.
     attempt.uses_witnesses = attempt.uses_witnesses && !attempt.uses_leases;
     const std::uint32_t wait_number = history.conflict_count / retries_per_wait;
     attempt.is_decider_queued = wait_number > 0 && history.conflict_count % retries_per_wait == 0;

@@ -27,12 +27,9 @@ void VoteCollector::add_vote(const CallResult& vote,
   }
 }
 
-Status VoteCollector::enforce_size_limit(const RequestPlan& plan, std::uint32_t feature_level) {
+Status VoteCollector::enforce_size_limit(const RequestPlan& plan) {
   const std::size_t used_bytes = plan.parts.front().operations.size() + max_outcome_header_bytes;
-  // I2: a leader of an earlier level counts the votes toward the size of the part.
-  const std::size_t max_part_bytes =
-      max_request_bytes +
-      (feature_level >= large_transaction_feature_level ? max_stored_outcome_bytes : 0);
+  constexpr std::size_t max_part_bytes = max_request_bytes + max_stored_outcome_bytes;
   const std::size_t limit =
       std::min(max_stored_outcome_bytes, max_part_bytes - std::min(used_bytes, max_part_bytes));
   if (successes_.size() <= limit) {

@@ -117,8 +117,7 @@ struct ChangePage {
   std::vector<ShardId> replaced_shards;  // L3: the committed log contradicts the cursor.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.shards, self.writes);
-    visit.visit_added(self.leaders);
+    visit(self.shards, self.writes, self.leaders);
     visit.visit_added(self.withheld_shards, self.replaced_shards);
     for (auto& progress : self.shards) {
       visit.visit_added(progress.cursor.anchor, progress.gap.anchor);

@@ -19,7 +19,7 @@ struct TransactionsReply {
     static void visit_fields(auto& self, auto& visit) { visit(self.transaction, self.effects); }
   };
 
-  // What a lock of feature level 2 adds. See Lock.
+  // T6, I5: what decides a lock besides its transaction. See Lock.
   struct PartList {
     TransactionId transaction;
     std::vector<TransactionId> deciding_parts;
@@ -41,7 +41,7 @@ struct TransactionsReply {
   std::vector<PartList> part_lists;
   std::vector<SharedOutcome> shared_outcomes;  // I5.
 
-  // The backup of release 0.2.0 would misjudge a lock with a PartList. It rejects added fields.
+  // D5 compares the hashes of this encoding, so it must equal that of the previous release.
   static void visit_fields(auto& self, auto& visit) {
     visit(self.prepared_parts, self.committed);
     visit.visit_added_if(!self.part_lists.empty() || !self.shared_outcomes.empty(), self.part_lists,
@@ -53,13 +53,10 @@ struct TransactionsReply {
 struct CellsReply {
   std::string_view pairs;   // Encoded StorePairs in key order.
   std::string_view cursor;  // Valid on every replica. Empty after the last cell.
-  // hash_chunk of both, if the call has the argument is_hash_only. If that is true, both are empty.
+  // hash_chunk of both. With the argument is_hash_only, both are empty.
   std::uint64_t hash = 0;
 
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.pairs, self.cursor);
-    visit.visit_added_if(self.hash != 0, self.hash);
-  }
+  static void visit_fields(auto& self, auto& visit) { visit(self.pairs, self.cursor, self.hash); }
 };
 
 }  // namespace tandemkv

@@ -10,7 +10,7 @@
 
 namespace tandemkv {
 
-// The gateways of release 0.2 stored records with this key prefix. See ObsoleteRecordRemover.
+// The gateways of release 0.2 stored records with this key prefix. See RecordConverter.
 inline constexpr std::string_view obsolete_record_prefix = "tandemkv:gateway:v1:";
 
 // See shard/state/result_record.h. No request may name a key with this prefix.

@@ -181,13 +181,6 @@ void Collection::close_field(bool has_changed, bool deletes_empty_list) {
                           (tag_ != numbered_list_value_tag || deletes_empty_list);
   if (!has_changed && !is_deleted && !is_list(old_value)) {
     context_.totals.has_ineffective_mutation = true;
-  } else if (!is_collection(old_value) && !context_.is_replay &&
-             context_.permits_collections != nullptr && !(*context_.permits_collections)()) {
-    // Q2. A witness with newer knowledge may hold the request, so the failure must not be fast.
-    context_.fail_at_size_limit(fmt::format(
-        "sets, sorted sets and lists with sequence numbers need feature level {}, which a replica "
-        "of key {} has not reported; upgrade or start its node",
-        collection_feature_level, quote_bytes(context_.record->get_key())));
   } else if (is_deleted) {
     context_.workspace.delete_cell(*context_.record, context_.field_cell_name);
   } else {

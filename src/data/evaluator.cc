@@ -25,8 +25,7 @@ bool scans_only_names(const Operation& operation) {
 }  // namespace
 
 void Evaluator::begin_request(const EvaluationInput& input, const PendingVersions& versions,
-                              std::size_t max_deleted_field_count,
-                              const std::function<bool()>* permits_collections) {
+                              std::size_t max_deleted_field_count) {
   input_ = input;
   max_deleted_field_count_ = max_deleted_field_count;
   operation_index_ = 0;
@@ -38,7 +37,6 @@ void Evaluator::begin_request(const EvaluationInput& input, const PendingVersion
   context_.totals = {};
   context_.time_ms = std::max(input.time_ms, removal_deadline);
   context_.is_replay = input.is_replay;
-  context_.permits_collections = permits_collections;
   if (!context_.nodes.is_empty()) [[unlikely]] {
     context_.nodes.discard_nodes();
   }

@@ -39,10 +39,9 @@ struct Evaluation {
 // Computes the result and the effects of operations in slices, and changes no cell.
 class Evaluator {
  public:
-  // See delete_record for max_deleted_field_count, and OperationContext for permits_collections.
+  // See delete_record for max_deleted_field_count.
   void begin_request(const EvaluationInput& input, const PendingVersions& versions,
-                     std::size_t max_deleted_field_count,
-                     const std::function<bool()>* permits_collections = nullptr);
+                     std::size_t max_deleted_field_count);
   // Continues where the previous slice ended. Precondition: the records have been pinned since
   // then, and no cell of theirs has changed its value at the read point.
   SliceEnd run_slice(WorkLimit limit);

@@ -115,10 +115,10 @@ bool is_covered_by(const Operation& operation, const Operation& other) {
            operation.field == other.field));
 }
 
-// Returns a kind with the same footprint that is valid without a value, also in release 0.2.0.
+// Returns a kind with the same footprint that is valid without a value.
 OperationKind get_footprint_kind(const Operation& operation) {
   const OperationTraits traits = get_traits(operation.kind);
-  if (!needs_feature_level_2(operation) || covers_key_prefix(operation)) [[likely]] {
+  if (operation.kind < OperationKind::RequireType || covers_key_prefix(operation)) [[likely]] {
     return operation.kind;
   }
   if (traits.footprint == OperationTraits::Footprint::Prefix) {

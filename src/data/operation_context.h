@@ -84,8 +84,6 @@ struct OperationContext {
   // F2: a replay fails at no limit on cells that the result does not depend on, since its first
   // execution may have found fewer of them.
   bool is_replay = false;
-  // Q2: returns true if every replica can read the cells of collections. Null stands for true.
-  const std::function<bool()>* permits_collections = nullptr;
 
   const Operation* operation = nullptr;
   Record* record = nullptr;

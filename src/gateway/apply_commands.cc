@@ -115,9 +115,7 @@ bool take_idempotency_key(Command& command, Arguments& words) {
       break;
     }
   }
-  if (words.size() >= 2) {
-    key.first_key = words[1];
-  } else if (!words.empty() || !command.state.transaction) {
+  if (words.size() == 1 || (words.empty() && !command.state.transaction)) {
     return false;
   }
   command.plan.byte_count += key.key.size();

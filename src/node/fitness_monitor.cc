@@ -82,7 +82,7 @@ bool FitnessMonitor::is_short_of_cpu() const {
   return (reaches_limit(load.cpu_wait_percent, peers_.peak_cpu_wait_percent) ||
           reaches_limit(load.stolen_percent, peers_.stolen_percent)) &&
          (is_reported ||
-          (peers_.load_report_count > 0 && peers_.busy_percent <= max_peer_busy_percent));
+          (peers_.live_peer_count > 0 && peers_.busy_percent <= max_peer_busy_percent));
 }
 
 void FitnessMonitor::run_timers(Duration lateness) {

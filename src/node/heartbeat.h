@@ -43,7 +43,7 @@ struct Heartbeat {
   HealthReport health;
   DiskState disk;
   std::uint64_t write_rate_plus_one = 0;  // B8: of PeerState::write_rate, so 0 is unlimited.
-  // X7: increases with each heartbeat. It is 0 from release 0.2.
+  // X7: increases with each heartbeat.
   std::int64_t sample_sequence = 0;
   std::int64_t heard_sample_sequence = 0;  // The receiver's last sample_sequence.
   NodeLoad load;
@@ -53,12 +53,8 @@ struct Heartbeat {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
           self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us, self.health,
-          self.disk);
-    visit.visit_added(self.write_rate_plus_one);
-    visit.visit_added(self.sample_sequence, self.heard_sample_sequence);
-    visit.visit_added(self.load);
-    visit.visit_added(self.has_clock_quorum);
-    visit.visit_added(self.disk.lacks_outcome_space, self.wal_end);
+          self.disk, self.write_rate_plus_one, self.sample_sequence, self.heard_sample_sequence,
+          self.load, self.has_clock_quorum, self.disk.lacks_outcome_space, self.wal_end);
   }
 };
 

@@ -35,7 +35,6 @@ void InboundConnections::handle_close(ConnectionId connection, const Status& /*r
     admin_close_handler_(connection);
   }
   const auto item = connections_.extract(connection);
-  first_level_client_count_ -= !item.empty() && item.mapped().is_first_level_client ? 1 : 0;
   if (!item.empty() && item.mapped().peer != NodeId::None) {
     links_.handle_inbound_close(item.mapped().peer);
   }
@@ -94,6 +93,12 @@ Status InboundConnections::check_hello(const Hello& hello, Rights rights) const 
   const bool is_link = hello.sender != NodeId::None;
   if (is_link ? !rights.is_peer : rights == no_rights) {
     return make_error(ErrorCode::Unauthorized, "the credentials do not permit this connection");
+  }
+  if (hello.max_cluster_version < min_cluster_version) {
+    return make_error(invalid,
+                      "the connecting program has feature level {}, and this node needs at least "
+                      "{}; upgrade that program to release 0.3.3 or later",
+                      hello.max_cluster_version, min_cluster_version);
   }
   if (!is_link && hello.target == NodeId::None) {
     return {};
@@ -216,8 +221,6 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
     transport_.admit_to_reserve(connection);
   }
   state.has_hello = true;
-  state.is_first_level_client = hello.sender == NodeId::None && hello.max_cluster_version == 1;
-  first_level_client_count_ += state.is_first_level_client ? 1 : 0;
   state.max_cluster_version = hello.max_cluster_version;
   state.cluster_id = hello.cluster_id;
   state.peer = hello.sender;
@@ -271,9 +274,6 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
     if (map_.find_node(report.node) != nullptr) {
       reachability_.add_report(connection, report.node);
     }
-    return true;
-  }
-  if (type == MessageType::ClosedLoopNotice) {
     return true;
   }
   if (type == PingReply::type && state.is_admitted) {

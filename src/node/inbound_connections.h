@@ -44,8 +44,6 @@ class InboundConnections final : public TransportHandler {
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
   // J2: closes the links of nodes that lack the new cluster version, and tells it to the clients.
   void follow_cluster_version();
-  // Whether a client, or another node's, has feature level 1, as those of release 0.2 do.
-  [[nodiscard]] bool has_first_level_client() const { return first_level_client_count_ > 0; }
 
   void handle_open(ConnectionId connection) override;
   void preview_frames(std::string_view frames) override { worker_.prefetch_peer_frames(frames); }
@@ -58,7 +56,6 @@ class InboundConnections final : public TransportHandler {
     bool has_hello = false;
     bool has_lookup = false;
     bool has_description = false;
-    bool is_first_level_client = false;
     ClusterVersion max_cluster_version = 0;  // Of the Hello.
     bool is_admitted = false;                // May send lookups and requests.
     ClusterId cluster_id = ClusterId::None;  // Of the Hello.
@@ -96,7 +93,6 @@ class InboundConnections final : public TransportHandler {
   AdminHandler admin_handler_;
   std::function<void(ConnectionId)> admin_close_handler_;
   bool is_accepting_ = false;
-  std::size_t first_level_client_count_ = 0;
   absl::node_hash_map<ConnectionId, Connection> connections_;
   std::pair<ConnectionId, Connection*> recent_connection_{};
 };

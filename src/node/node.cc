@@ -10,6 +10,7 @@
 #include "cluster/founder_hosts.h"
 #include "cluster/initial_map.h"
 #include "common/cluster_id.h"
+#include "migration/stored_map.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -71,10 +72,7 @@ Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
   const std::optional<std::string> stored = environment.store.read_value(node_metadata_key);
   const std::optional<std::string> map = environment.store.read_value(cluster_map_store_key);
   if (NodeMetadata metadata; stored && decode_fields(*stored, metadata) && map) {
-    // Release 0.2 has stored them only in the map.
-    if (metadata.founder_hosts.empty()) {
-      metadata.founder_hosts = list_founder_hosts(config, decode_trusted<ClusterMap>(*map));
-    }
+    add_founder_hosts(config, decode_trusted<ClusterMap>(*map), metadata);
     restore_founder_hosts(metadata.founder_hosts, metadata.placement_hash, config);
   }
   std::unique_ptr<Node> node(new Node(std::move(config), id, environment));
@@ -102,7 +100,9 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   if (is_placement_new && (map || !store.read_value(disk_id_store_key))) {
     return make_placement_error();
   }
-  map_follower_.follow_map(map ? decode_trusted<ClusterMap>(*map) : map_);
+  ClusterMap stored_map = map ? decode_trusted<ClusterMap>(*map) : map_;
+  const bool is_map_upgraded = list_unconverted_shards(metadata.version, stored_map);
+  map_follower_.follow_map(std::move(stored_map));
   const std::uint32_t stored_version = std::exchange(metadata.version, data_format_version);
   const Result<WalRecovery> recovery = worker_.recover_replicas(metadata, follow_usage);
   if (!recovery.is_ok()) {
@@ -140,9 +140,11 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
       condition == WalCondition::Empty) {
     encode_fields(startup_batch.pairs, StorePair{node_metadata_key, encode_to_string(metadata)});
   }
+  if (is_map_upgraded) {
+    encode_fields(startup_batch.pairs, StorePair{cluster_map_store_key, encode_to_string(map_)});
+  }
   if (stored_version == legacy_data_format_version) {
     identity_.upgrade_directory(startup_batch);
-    worker_.request_checkpoint();  // Obsolete records are found only in the store.
   }
   identity_.recover_disk_id(DiskId{random_.draw_bits() | 1},
                             needs_first_checkpoint_ || condition == WalCondition::Old,

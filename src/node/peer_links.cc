@@ -188,7 +188,6 @@ ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& 
   if (std::exchange(link.state.boot_id, hello.boot_id) != hello.boot_id) {
     link.min_round_trip = Duration::max();
   }
-  link.state.feature_level = hello.max_cluster_version;
   link.requested_time = clock_.get_time();
   if (link.state.connection == ConnectionId::None) {
     connect_link(hello.sender, link);
@@ -288,13 +287,9 @@ void PeerLinks::handle_heartbeat(NodeId node, const Heartbeat& heartbeat) {
   if (const Instant now = clock_.get_time(), echo_time{Duration(heartbeat.echo_time_us)};
       heartbeat.hears_receiver && echo_time <= now + settings_.failure_timeout) {
     const Instant min_read_time = std::min(echo_time, now);
-    // Release 0.2 echoes only the monotonic time, which a sequence normally equals.
-    const std::int64_t sequence = heartbeat.sample_sequence != 0
-                                      ? heartbeat.heard_sample_sequence
-                                      : min_read_time.time_since_epoch().count();
     cluster_clock_.set_sample(
         node, {Duration(heartbeat.wall_time_us), Duration(heartbeat.steady_time_us), min_read_time,
-               now, sequence});
+               now, heartbeat.heard_sample_sequence});
   }
   if (!link.has_confirmed_hearing || heartbeat.requests_reply) {
     send_heartbeat(node, link);
@@ -365,19 +360,12 @@ PeerSummary PeerLinks::summarize_peers() const {
   const auto leader_backoff_times =
       list_sorted([](const Link& link) { return milliseconds(link.health.leader_backoff_ms); });
   const std::size_t median_index = (disk_delays.size() - 1) / 2;
-  // A node of release 0.2 reports no load.
-  absl::InlinedVector<const NodeLoad*, 16> loads;
-  for (const auto& [node, link] : links_) {
-    if (link.state.is_alive && link.state.feature_level >= 2) {
-      loads.push_back(&link.state.load);
-    }
-  }
   const auto get_upper_median = [&](auto member) {
-    const auto get_value = [&](const NodeLoad* load) { return std::invoke(member, *load); };
-    std::ranges::sort(loads, {}, get_value);
-    return loads.empty() ? 0 : get_value(loads[loads.size() / 2]);
+    const auto values =
+        list_sorted([&](const Link& link) { return std::invoke(member, link.state.load); });
+    return values[values.size() / 2];
   };
-  return {loads.size(),
+  return {disk_delays.size(),
           disk_delays[median_index],
           disk_delays.back(),
           std::max<Duration>(leader_backoff_times[median_index],

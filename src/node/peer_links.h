@@ -16,13 +16,13 @@ namespace tandemkv {
 
 // What the heartbeats of a node's live peers say.
 struct PeerSummary {
-  std::size_t load_report_count = 0;  // The live peers that report their load.
-  Duration median_disk_delay{};       // At least half of the peers have at most this.
+  std::size_t live_peer_count = 0;
+  Duration median_disk_delay{};  // At least half of the peers have at most this.
   Duration max_disk_delay{};
   Duration leader_backoff_time{};  // This node itself, or more than half of the peers, impose it.
   Duration timeout_extension{};    // More than half of the links have at least this.
   std::optional<Instant> client_report_time;
-  // At least half of the peers that report their load have at least these.
+  // At least half of the peers have at least these.
   std::uint32_t busy_percent = 0;
   std::uint32_t peak_cpu_wait_percent = 0;
   std::uint32_t stolen_percent = 0;

@@ -311,8 +311,8 @@ bool Election::send_missing_entries(NodeId candidate, const VoteRequest& request
   if (state_.has_unlogged_mismatch()) {
     return false;  // D4: only an Append tells its receiver that the entries are disputed.
   }
-  if (attempt_count_ > max_preferred_attempts || peer.feature_level < 2 ||
-      peer.timeout_extension > Duration(0) || state_.get_trust() == Trust::Excluded ||
+  if (attempt_count_ > max_preferred_attempts || peer.timeout_extension > Duration(0) ||
+      state_.get_trust() == Trust::Excluded ||
       state_.get_succession_order(environment_.node_id) < state_.get_succession_order(candidate) ||
       request.term != get_successor(request.last_entry.term) || index < log.get_base_index() ||
       !log.has_position(request.last_entry) ||

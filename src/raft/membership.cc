@@ -73,19 +73,6 @@ void change_one_voter(const RaftEnvironment& environment, const RaftState& state
   }
 }
 
-// The last feature level that has changed the encoding of entries or snapshots.
-constexpr std::uint32_t log_feature_level = 2;
-
-// The log may use every feature that all members support. One that is not alive may have reported
-// any level to an earlier leader.
-bool can_decode_log(const RaftEnvironment& environment, const View& view, NodeId node) {
-  const std::uint32_t level = environment.peers.get_peer(node).feature_level;
-  return level >= log_feature_level || absl::c_any_of(view.members, [&](const Member& member) {
-           const PeerState& peer = environment.peers.get_peer(member.node);
-           return peer.is_alive && peer.feature_level != 0 && peer.feature_level <= level;
-         });
-}
-
 }  // namespace
 
 std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environment,
@@ -112,7 +99,7 @@ std::optional<std::vector<Member>> plan_next_view(const RaftEnvironment& environ
     change_one_voter(environment, state, progress, members);
   }
   for (const NodeId node : state.get_placement()) {
-    if (view.find_member(node) == nullptr && can_decode_log(environment, view, node)) {
+    if (view.find_member(node) == nullptr) {
       members.push_back({.node = node, .is_voter = false});
     }
   }

@@ -9,7 +9,6 @@
 #include "raft/append_stream.h"
 #include "raft/send_window.h"
 #include "wal/group_commit.h"
-#include "wire/feature_level.h"
 
 namespace tandemkv {
 
@@ -18,7 +17,6 @@ inline constexpr std::uint64_t unlimited_write_rate = UINT64_MAX;
 struct PeerState {
   ConnectionId connection = ConnectionId::None;  // For sending.
   BootId boot_id = BootId::None;                 // Of the last Hello.
-  std::uint32_t feature_level = 0;               // Likewise.
   bool is_alive = false;                         // Frames pass in both directions.
   bool is_stopping = false;
   Fitness fitness = Fitness::Fit;
@@ -92,9 +90,7 @@ class PeerChannel {
  protected:
   Transport& transport_;
   GroupCommit& group_commit_;
-  PeerState own_state_{.connection = GroupCommit::own_connection,
-                       .feature_level = get_feature_level(),
-                       .is_alive = true};
+  PeerState own_state_{.connection = GroupCommit::own_connection, .is_alive = true};
   bool has_write_rate_notice_ = false;
 
  private:

@@ -291,19 +291,6 @@ std::size_t RaftState::count_preceding_leaders() const {
   return position != placement_.end() ? position - placement_.begin() : SIZE_MAX;
 }
 
-std::uint32_t RaftState::get_common_feature_level() const {
-  std::uint32_t level = get_feature_level();
-  const auto add_members = [&](const View& view) {
-    for (const Member& member : view.members) {
-      level = std::min(level, environment_.peers.get_peer(member.node).feature_level);
-    }
-  };
-  // A failover can lose a pending view, and so bring back a member that it removes.
-  add_members(get_committed_view());
-  std::ranges::for_each(pending_views_, add_members);
-  return level;
-}
-
 bool RaftState::is_fitter(NodeId node) const {
   const PeerState& peer = environment_.peers.get_peer(node);
   return peer.is_alive && !peer.is_stopping &&

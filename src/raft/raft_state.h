@@ -120,8 +120,6 @@ class RaftState {
   [[nodiscard]] std::pair<int, std::uint64_t> get_succession_order(NodeId node) const {
     return {get_fitness_rank(environment_.peers.get_peer(node).fitness), get_leader_priority(node)};
   }
-  // The lowest that a member has reported. The shard may use the features up to it.
-  [[nodiscard]] std::uint32_t get_common_feature_level() const;
   // H5: node is alive, and fitter to lead than this one.
   [[nodiscard]] bool is_fitter(NodeId node) const;
 

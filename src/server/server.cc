@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/memory_plan.h"
+#include "migration/record_converter.h"
 #include "net/listener.h"
 #include "net/signal_watcher.h"
 #include "net/tcp_transport.h"
@@ -24,7 +25,6 @@
 #include "server/heap_reserve.h"
 #include "server/http_endpoint.h"
 #include "server/metrics.h"
-#include "server/obsolete_record_remover.h"
 #include "server/single_node_clock.h"
 #include "server/version.h"
 #include "store/posix/table_store.h"
@@ -221,9 +221,9 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   admin.add_command("process", [&](const nlohmann::json&, const AdminResponder& responder) {
     responder.send_json(monitor.get_usage());
   });
-  ObsoleteRecordRemover record_remover(**node);
+  RecordConverter record_converter(**node);
   admin.get_map_controller().is_shard_converted =
-      std::bind_front(&ObsoleteRecordRemover::is_shard_converted, &record_remover);
+      std::bind_front(&RecordConverter::is_shard_converted, &record_converter);
   SingleNodeClock single_node_clock(
       get_runtime_path(".clock"), options.data_directory / "last.clock",
       (*node)->get_cluster_clock(), loop, [] { return read_clock(CLOCK_BOOTTIME); },
@@ -235,7 +235,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     if ((*node)->has_cluster()) {
       single_node_clock.run_pending_work();
     }
-    record_remover.run_pending_work();
+    record_converter.run_pending_work();
     heap_reserve.follow_usage((*node)->get_worker().count_used_bytes());
     const Instant admin_time = admin.run_pending_work();
     const Instant node_time = (*node)->run_pending_work();

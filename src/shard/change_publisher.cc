@@ -72,8 +72,7 @@ void ChangePublisher::extend_retention() {
   next_retention_time_ = now + retention_notice_interval;
   retention_.extend_retention(now, duration);
   for (const Member& member : raft_.get_last_view().members) {
-    if (member.node != environment_.node_id &&
-        environment_.peers.get_peer(member.node).feature_level >= subscription_feature_level) {
+    if (member.node != environment_.node_id) {
       environment_.peers.send_message(
           member.node,
           RetentionNotice{raft_.get_shard(), static_cast<std::uint32_t>(duration.count() / 1000)});

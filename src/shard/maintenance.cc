@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/instrumentation.h"
-#include "wire/collection_arguments.h"
 #include "wire/idempotency_record.h"
 
 namespace tandemkv {
@@ -86,10 +85,6 @@ void Maintenance::run_timers(bool may_expire_clients) {
   }
   if (may_expire_clients) {
     expire_clients();
-  }
-  if (!executor_.get_latest().has_extensions() && raft_.get_last_view().members.size() > 1 &&
-      raft_.get_common_feature_level() >= collection_feature_level) {
-    executor_.append_entry({.kind = EntryKind::FeatureLevel});
   }
 }
 

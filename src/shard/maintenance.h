@@ -38,8 +38,7 @@ class LockResolver {
       std::make_shared<std::set<TransactionId>>();
 };
 
-// A serving leader's background work: abandoned locks and kept results (T4), idle clients (R7), and
-// the feature level (Q2).
+// A serving leader's background work: abandoned locks and kept results (T4), and idle clients (R7).
 class Maintenance {
  public:
   Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor)

@@ -236,21 +236,9 @@ std::vector<std::uint32_t> Replica::list_live_generations() const {
   return {state_.get_generation()};
 }
 
-// A member that has returned with release 0.2 and an empty disk would abort on the log. It stays
-// silent for the leader, which therefore sends it no entries that it could store, and no snapshot.
-void Replica::handle_message(NodeId sender, const AppendReply& message) {
-  if (leader_ && leader_->get_latest().has_extensions() &&
-      environment_.peers.get_peer(sender).feature_level < parallel_commit_feature_level)
-      [[unlikely]] {
-    return;
-  }
-  handle_events(raft_.handle_message(sender, message));
-}
-
 void Replica::send_shard_info(ConnectionId connection) const {
   environment_.info_sender.send_replica_info(connection, get_raft_state(),
-                                             state_.get_committed().get_client_floor(),
-                                             state_.get_committed().has_extensions());
+                                             state_.get_committed().get_client_floor());
 }
 
 SlowReason Replica::record_request(const ClientRequest& request, Operations operations) {
@@ -311,9 +299,7 @@ void Replica::handle_witness_request(ConnectionId connection, const ClientReques
     environment_.transport.send_message(connection, make_reply(ReplyKind::Rejected, request));
     return;
   }
-  ClientReply reply = make_reply(ReplyKind::Accepted, request);
-  reply.time_ms = witness_.get_records().find_item(request.id)->time_ms;
-  environment_.group_commit.send_after_sync(connection, reply);
+  environment_.group_commit.send_after_sync(connection, make_reply(ReplyKind::Accepted, request));
 }
 
 void Replica::handle_time_change() {

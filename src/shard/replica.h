@@ -25,7 +25,6 @@ class Replica {
     handle_events(raft_.handle_message(sender, message));
   }
   void handle_message(NodeId sender, const Append& message);
-  void handle_message(NodeId sender, const AppendReply& message);
   void handle_message(NodeId sender, const SnapshotChunk& message);
   void handle_message(NodeId sender, const SnapshotReply& message);
   void handle_message(NodeId sender, const StaleRecord& message);

@@ -5,15 +5,6 @@
 namespace tandemkv {
 namespace {
 
-// T6. A later view than this replica's may have an older member, unless the shard has committed the
-// level. Clients of release 0.3.0 keep the highest level for ever.
-std::uint32_t get_reported_level(const RaftState& replica, bool has_committed_level) {
-  const std::uint32_t level = replica.get_common_feature_level();
-  return has_committed_level || replica.get_last_view().members.size() == 1
-             ? level
-             : std::min(level, parallel_commit_feature_level - 1);
-}
-
 TermLeaders list_recent_leaders(const RaftState& replica) {
   constexpr std::ptrdiff_t max_logged_count = 8;
   const TermLeaders& logged = replica.get_logged_leaders();
@@ -32,7 +23,7 @@ void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard) con
 }
 
 void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState& replica,
-                                        ClientId client_floor, bool has_committed_level) const {
+                                        ClientId client_floor) const {
   const ShardId shard = replica.get_shard();
   if (replica.is_inactive()) {
     send_placement(connection, shard);
@@ -48,8 +39,6 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .view = view.position,
              .client_floor = client_floor,
              .leaderless_ms = leaderless_ms,
-             .feature_level =
-                 view.position.is_set() ? get_reported_level(replica, has_committed_level) : 0,
              .recent_leaders = list_recent_leaders(replica)},
             view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
 }
@@ -62,7 +51,6 @@ void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
   info.has_strong_only_fields = !config_.strong_only_fields.empty();
   info.cluster_id = map_.cluster_id;
   info.cluster_version = map_.cluster_version;
-  info.sender_feature_level = get_feature_level();
   for (const NodeId voter : voters) {
     info.voters.push_back({voter, addresses_.get_address(voter)});
   }

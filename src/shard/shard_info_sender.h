@@ -23,9 +23,8 @@ class ShardInfoSender {
 
   // For a shard of which this node has no replica.
   void send_placement(ConnectionId connection, ShardId shard) const;
-  // has_committed_level: a committed entry of the shard has needed feature level 2.
-  void send_replica_info(ConnectionId connection, const RaftState& replica, ClientId client_floor,
-                         bool has_committed_level = false) const;
+  void send_replica_info(ConnectionId connection, const RaftState& replica,
+                         ClientId client_floor) const;
   [[nodiscard]] StrongOnlyFields get_strong_only_fields() const {
     return {map_.settings.version, config_.strong_only_fields};
   }

@@ -177,8 +177,4 @@ std::string find_collection_violation(const Operation& operation) {
              : "";
 }
 
-bool has_collection_operation(std::span<const Operation> operations) {
-  return std::ranges::any_of(operations, needs_feature_level_2);
-}
-
 }  // namespace tandemkv

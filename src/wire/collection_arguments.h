@@ -13,7 +13,6 @@
 
 namespace tandemkv {
 
-inline constexpr std::uint32_t collection_feature_level = 2;
 inline constexpr std::size_t sortable_number_bytes = 8;
 // With a cursor of this byte and a member, GetRange reads a sorted set in the order of its members,
 // from that one on. Of the range, only the limit applies.
@@ -33,10 +32,5 @@ std::optional<Range> decode_range(std::string_view bytes);
 
 // Returns the reason why an operation with the flag Collection is invalid, or an empty string.
 std::string find_collection_violation(const Operation& operation);
-// True for the operations on collections and on the versions of records.
-inline bool needs_feature_level_2(const Operation& operation) {
-  return operation.kind >= OperationKind::RequireType;
-}
-bool has_collection_operation(std::span<const Operation> operations);
 
 }  // namespace tandemkv

@@ -45,12 +45,6 @@ std::string describe_outcome_limit(std::size_t result_bytes, std::size_t max_byt
                      result_bytes, max_bytes);
 }
 
-std::string make_version_1_record_key(std::string_view idempotency_key, std::string_view first_key,
-                                      std::string_view shard_tag) {
-  return fmt::format("{}{}:{:0{}x}:{}", version_1_prefix, shard_tag, hash_bytes(first_key),
-                     hash_digit_count, idempotency_key);
-}
-
 std::optional<std::string_view> parse_version_1_record_key(std::string_view record_key) {
   if (!record_key.starts_with(version_1_prefix)) {
     return std::nullopt;

@@ -20,8 +20,7 @@ inline constexpr std::string_view idempotency_record_prefix = "idempotency:v2:";
 inline constexpr std::string_view outcome_field = "outcome";
 // The key's request was applied, but this record does not have its results.
 inline constexpr std::string_view applied_marker = "1";
-// A restore may have replaced the effects of the key's request. Release 0.2 takes this value for a
-// malformed one, and so reports Indeterminate too.
+// A restore may have replaced the effects of the key's request.
 inline constexpr std::string_view replaced_marker = "0";
 inline constexpr std::string_view replaced_effects_message =
     "the idempotency key was used before a restore that may have replaced its effects; the request "
@@ -62,10 +61,6 @@ std::string make_idempotency_record_key(std::string_view idempotency_key);
 // Returns the error message for results that are too large to be stored.
 std::string describe_outcome_limit(std::size_t result_bytes, std::size_t max_bytes);
 
-// first_key is that of the command's first operation, and shard_tag is the item of
-// make_key_per_shard for its shard.
-std::string make_version_1_record_key(std::string_view idempotency_key, std::string_view first_key,
-                                      std::string_view shard_tag);
 // Returns the idempotency key in record_key, or nothing unless that names a version 1 record.
 std::optional<std::string_view> parse_version_1_record_key(std::string_view record_key);
 // Returns the operations that claim the key of a version 1 record in today's format. Several such

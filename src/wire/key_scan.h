@@ -14,8 +14,7 @@
 
 namespace tandemkv {
 
-// As the `key` of ScanKeys: also lists the records that have a deadline and no field. A leader of
-// release 0.3.0 ignores it.
+// As the `key` of ScanKeys: also lists the records that have a deadline and no field.
 inline constexpr std::string_view deadline_scan_mode = "deadlines";
 
 struct ScanCursor {

@@ -13,7 +13,6 @@
 #include "common/types.h"
 #include "tandemkv/status.h"
 #include "wire/cluster_version.h"
-#include "wire/feature_level.h"
 #include "wire/log_anchor.h"
 #include "wire/refusal_reason.h"
 
@@ -40,7 +39,6 @@ enum class MessageType : std::uint8_t {
   UnreachableNode = 10,
   Ping = 11,
   PingReply = 12,
-  ClosedLoopNotice = 13,    // Only clients of 0.2.0 send it, and nodes ignore it.
   ClusterDescription = 14,  // See cluster/cluster_description.h.
   ChangeNotice = 20,        // See wire/subscriptions.h.
   // Between nodes; see node/heartbeat.h, raft/messages.h and shard/messages.h.
@@ -173,17 +171,16 @@ struct ShardInfo {
   std::int64_t client_expiry_us = Settings().client_expiry.count();
   bool has_strong_only_fields = false;
   std::uint32_t leaderless_ms = 0;  // H6: for how long the sender's replica has known no leader.
-  std::uint32_t feature_level = 0;  // The lowest among the members of view, or 0 if unknown.
-  std::uint32_t sender_feature_level = 0;  // The sender's own, or 0 before release 0.3.2.
+  // Only clients of the previous release read these two, and need them for transactions.
+  std::uint32_t feature_level = min_cluster_version;
+  std::uint32_t sender_feature_level = min_cluster_version;
   ClusterVersion cluster_version = min_cluster_version;  // Of the sender's map.
   TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
           self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields,
-          self.leaderless_ms);
-    visit.visit_added(self.feature_level);
-    visit.visit_added(self.sender_feature_level);
+          self.leaderless_ms, self.feature_level, self.sender_feature_level);
     visit.visit_added(self.cluster_version);
     visit.visit_added(self.recent_leaders);
   }
@@ -246,10 +243,6 @@ inline constexpr Duration min_fence_interval = std::chrono::milliseconds(250);
 // R9: a shard keeps the larger results of writes as records, and a client releases them.
 inline constexpr std::size_t max_small_result_bytes = 256;
 
-// T6, I5: what all members of a transaction's shards need for lists of parts and shared results.
-inline constexpr std::uint32_t parallel_commit_feature_level = 2;
-// I2: what a leader needs for a part above max_request_bytes.
-inline constexpr std::uint32_t large_transaction_feature_level = 3;
 // T10: suffices for the prepares and then the decider's part.
 inline constexpr std::uint32_t max_cancellation_deferral_ms = 2 * max_leader_wait_ms;
 inline constexpr Duration deferral_renewal_interval = std::chrono::milliseconds(100);
@@ -326,7 +319,7 @@ struct ClientRequest {
       visit(self.id, self.watermark, self.view, self.participants, self.transactions,
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
-    // A vote carries witness records, in which release 0.2.0 accepts no added field.
+    // Most requests have none of these, and stored witness records may lack them.
     const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || self.fence_bound != 0;
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
                               self.max_lock_wait_ms != 0 || has_lease_fields;
@@ -391,13 +384,10 @@ struct ClientReply {
   Trust trust = Trust::Verified;
   bool is_contended = false;  // S3: the request's cells are hot, or the shard is overloaded.
   ErrorCode outcome = ErrorCode::Ok;
-  std::string_view result;  // See wire/results.h.
-  // X5. In Accepted, the witness_time_ms of the record. In Fast, 0, or from release 0.2 the first
-  // deadline of the request's records. Not encoded for other kinds.
-  std::int64_t time_ms = 0;
+  std::string_view result;                                // See wire/results.h.
+  std::int64_t unused_time_ms = 0;                        // Encoded only for Fast and Accepted.
   RefusalReason refusal_reason = RefusalReason::Unknown;  // Encoded only for Overloaded.
-  // As in ShardInfo, in Fast and Committed for a part of a transaction. Otherwise 0.
-  std::uint32_t feature_level = 0;
+  std::uint32_t unused_level = 0;                         // Encoded only for Fast and Committed.
 
   // T10: the answer to a participant's Cancel during a deferral.
   [[nodiscard]] bool is_deferred_cancellation() const {
@@ -408,12 +398,12 @@ struct ClientReply {
     visit(self.kind, self.shard, self.tag, self.term, self.epoch, self.commit_index, self.index,
           self.view, self.trust, self.is_contended, self.outcome, self.result);
     if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Accepted) {
-      visit(self.time_ms);
+      visit(self.unused_time_ms);
     } else if (self.kind == ReplyKind::Overloaded) {
       visit(self.refusal_reason);
     }
     if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Committed) {
-      visit.visit_added(self.feature_level);
+      visit.visit_added(self.unused_level);
     }
   }
 };

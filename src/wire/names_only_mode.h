@@ -4,8 +4,7 @@
 
 namespace tandemkv {
 
-// As the integer of GetPrefix, makes each field an empty byte string. Any other integer is ignored,
-// and release 0.2 ignores this one too.
+// As the integer of GetPrefix, makes each field an empty byte string. Any other integer is ignored.
 inline constexpr std::int64_t names_only_mode = INT64_MIN;
 
 }  // namespace tandemkv

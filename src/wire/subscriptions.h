@@ -12,7 +12,6 @@
 
 namespace tandemkv {
 
-inline constexpr std::uint32_t subscription_feature_level = 2;
 // Added and removed keys of one SubscriptionUpdate, which a leader handles in about 100 us.
 inline constexpr std::size_t max_update_key_count = 256;
 

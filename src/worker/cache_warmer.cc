@@ -21,10 +21,6 @@ constexpr std::uint64_t working_set_seconds = 30;
 }  // namespace
 
 void CacheWarmer::start_pass(NodeId target, const WarmRequest& request, Callback callback) {
-  if (environment_.peers.get_peer(target).feature_level < 2) {
-    callback(true);
-    return;
-  }
   Pass& pass = passes_[target] = {.request = request,
                                   .callback = std::move(callback),
                                   .remaining_key_count = request.request_rate * working_set_seconds,

@@ -85,8 +85,7 @@ LeaderChoice LeaderBalancer::choose_target(const Replica& replica) {
       return {node, state.get_leader_priority(node)};
     }
     return {node, state.get_leader_priority(node), peer.load.request_rate, peer.load.leader_load,
-            peer.feature_level >= 2 && !peer.load.is_saturated() &&
-                peer.timeout_extension == Duration(0)};
+            !peer.load.is_saturated() && peer.timeout_extension == Duration(0)};
   };
   absl::InlinedVector<LeaderCandidate, 5> followers;
   for (const FollowerLink& link : progress.get_links()) {

@@ -61,8 +61,8 @@ struct ScrubReply {
   // These are set in the stage Hashed.
   std::uint64_t hash = 0;
   std::uint64_t cell_count = 0;
-  std::vector<std::uint32_t> bucket_hashes;  // Empty in release 0.3.1 and earlier.
-  bool has_disputed_entries = false;         // As in CellIntegrity.
+  std::vector<std::uint32_t> bucket_hashes;
+  bool has_disputed_entries = false;  // As in CellIntegrity.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.id, self.job_id, self.stage, self.condition, self.hash, self.cell_count);

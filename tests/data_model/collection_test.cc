@@ -239,21 +239,6 @@ TEST_F(CollectionTest, LoadsManyElementsAtOnceWhenReadingAListBackwards) {
   }
 }
 
-TEST_F(CollectionTest, WritesNoNewCellsUnlessAllReplicasCanReadThem) {
-  run_request(Request().append_element("key", "list", "a", 5));
-  const std::function<bool()> permits_collections = [] { return false; };
-  for (const Request& request :
-       {Request().add_member("key", "set", "a"),
-        Request().pop_range("key", "list", {.deletes_empty_list = true})}) {
-    const std::vector<Operation> operations = request.get_operations();
-    const std::vector<Record*> records = {&cache_.get_record("key")};
-    evaluator_.begin_request({operations, records}, versions_, 1, &permits_collections);
-    ASSERT_EQ(evaluator_.run_slice({}), SliceEnd::Complete);
-    EXPECT_THAT(evaluator_.get_evaluation().result, HasSubstr("feature level 2"));
-    EXPECT_EQ(evaluator_.get_evaluation().effects, "");
-  }
-}
-
 TEST_F(CollectionTest, RejectsInvalidArguments) {
   const auto find_error = [](const Request& request) {
     std::vector<Operation> operations;

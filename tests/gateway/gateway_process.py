@@ -13,12 +13,13 @@ class Gateway:
 
 
 @contextlib.contextmanager
-def start_gateway(cluster, *options, port=0, expected_status=0, at_least_once=True):
+def start_gateway(cluster, *options, port=0, expected_status=0, at_least_once=True,
+                  program=BIN_DIRECTORY / "tandemkv"):
     """Runs a gateway, then sends it SIGTERM and checks its exit status."""
     options += ("--at-least-once",) if at_least_once else ()
     timeout_options = [word for name in ("--timeout-ms", "--script-timeout-ms")
                        if name not in options for word in (name, "20000")]
-    with subprocess.Popen([BIN_DIRECTORY / "tandemkv", "gateway", "--config", cluster.config_path,
+    with subprocess.Popen([program, "gateway", "--config", cluster.config_path,
                            "--port", str(port), *timeout_options, *options],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:

@@ -30,9 +30,10 @@ def test_keys_survive_restores_into_other_shard_counts(make_cluster, tmp_path):
             cluster.run_client_command("restore", backup_path)
         with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
             for key, first_key, record in VERSION_1_RECORDS:
-                if not backup_path:
+                if not backup_path:  # The first restore converts it.
                     assert connection.run_command(
                         f"APPLY SET {record} applied 1 PEXPIRE {record} 86400000") == ["OK", "OK"]
+                    continue
                 assert connection.run_command(
                     f"APPLY ID {key} INCREMENT {first_key} coins 500").startswith("DUPLICATE")
                 assert "DUPLICATE" in connection.run_pipeline(

@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 import time
 
-from cluster_fixtures import BIN_DIRECTORY, Cluster, reserve_ports
+from cluster_fixtures import Cluster, reserve_ports
 
 
 def wait_until(predicate):
@@ -51,7 +51,7 @@ class ManualCluster(Cluster):
 
     def start_command(self, *arguments, output=subprocess.PIPE):
         return subprocess.Popen(
-            [BIN_DIRECTORY / "tandemkv", *map(str, arguments), "--config", self.config_path],
+            [self.program, *map(str, arguments), "--config", self.config_path],
             env=self.environment, stdout=output, stderr=subprocess.STDOUT, text=True)
 
     def try_command(self, *arguments):

@@ -8,6 +8,7 @@ tests:
       - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
       - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "2x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
     promql_expr_test:
       - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
@@ -20,6 +21,7 @@ tests:
       - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
       - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "2x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'up{cluster="game", job="tandemkv", instance="2"}', values: "0x12"}
     promql_expr_test:
@@ -33,6 +35,7 @@ tests:
       - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
       - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="2"}', values: "6x12"}
     promql_expr_test:
@@ -46,6 +49,7 @@ tests:
       - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
       - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
     promql_expr_test:
       - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
@@ -61,11 +65,12 @@ tests:
       - expr: count(ALERTS{alertname="TandemKVShardUnavailable", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{value: 1}]
-  - name: a deposed leader cannot commit, and its successor of release 0.2 serves
+  - name: a deposed leader cannot commit, and its successor serves
     interval: 10s
     input_series:
       - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="2"}', values: "1x12"}
       - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="2"}', values: "1x12"}
     promql_expr_test:
@@ -79,6 +84,7 @@ tests:
       - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
       - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'up{cluster="game", job="tandemkv", instance="4"}', values: "0x12"}
       - {series: 'up{cluster="game", job="tandemkv", instance="5"}', values: "0x12"}
@@ -94,6 +100,7 @@ tests:
       - {series: 'tandemkv_cluster_shards{cluster="game", job="tandemkv", instance="1"}', values: "6x12"}
       - {series: 'tandemkv_cluster_replicas_per_shard{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
       - {series: 'tandemkv_leaders{cluster="game", job="tandemkv", instance="1"}', values: "3x12"}
+      - {series: 'tandemkv_unavailable_shards{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_leaderless_replicas{cluster="game", job="tandemkv", instance="1"}', values: "0x12"}
       - {series: 'tandemkv_has_cluster{cluster="game", job="tandemkv", instance="4"}', values: "0x12"}
       - {series: 'up{cluster="game", job="tandemkv", instance="5"}', values: "0x12"}

@@ -153,20 +153,6 @@ TEST(StatusTest, RefusesClientCredentialsAndInvalidCommands) {
               HasSubstr("snapshot \"none\" has ended"));
 }
 
-TEST(StatusTest, RefusesTheBackupCommandOfRelease02) {
-  const TestCluster cluster({.node_count = 1});
-  AdminClient admin(cluster.get_config(), Security{});
-  const nlohmann::json arguments{
-      {"label", "test"}, {"shard", 0}, {"key_prefix", ""}, {"cursor", ""}};
-  ASSERT_TRUE(
-      admin.execute_call({NodeId{1}, "prepare_snapshots", arguments}, std::chrono::seconds(60))
-          .is_ok());
-  EXPECT_THAT(admin.execute_call({NodeId{1}, "read_cells", arguments}, std::chrono::seconds(60))
-                  .get_status()
-                  .message,
-              HasSubstr("use that of release 0.3"));
-}
-
 TEST(StatusTest, LogsTheKeyOfARequestThatWaited) {
   const TestCluster cluster({.node_count = 1});
   const auto admin = AdminClient::open_cluster(cluster.get_config());

@@ -14,7 +14,7 @@ from cluster_fixtures import BIN_DIRECTORY, run_cluster
 
 DESCRIPTOR_LIMIT = 256
 HELLO, REFUSAL, SHARD_LOOKUP = 1, 2, 3
-WIRE_VERSION, FEATURE_LEVEL = 3, 1
+WIRE_VERSION, FEATURE_LEVEL = 3, 3
 
 
 def encode_frame(*values):

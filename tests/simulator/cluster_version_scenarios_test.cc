@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -134,6 +136,74 @@ TEST_F(ClusterVersionScenario, EmptyNodeOfPreviousReleaseCannotJoin) {
 
   is_node_old_ = false;
   wait_until("the node has joined", [&] { return node.get_node().has_cluster(); });
+}
+
+TEST_F(ClusterVersionScenario, RefusesClientOfEarlierRelease) {
+  start_cluster();
+  rewrite_messages<Hello>([this](Hello& hello) {
+    hello.max_cluster_version = min_cluster_version - 1;
+    return is_node_old_ && hello.sender == NodeId::None;
+  });
+  SimulatedClient& client = cluster_->create_client({});
+  const Reply reply = execute_request({&client, client.open_unrecorded_session()},
+                                      make_get(Consistency::Strong, "item"));
+
+  EXPECT_EQ(reply.status.code, ErrorCode::InvalidArgument);
+  EXPECT_THAT(reply.status.message, testing::HasSubstr("upgrade that program to release 0.3.3"));
+  is_node_old_ = false;
+}
+
+// No running node has ever heard from the first one.
+class AbsentMemberScenario : public ScenarioTest {
+ protected:
+  void start_without_one_member() {
+    options_.shard_count = 2;
+    start_cluster();
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.stop_process(Failure::ProcessCrash);
+    }
+    for (SimulatedNode& node : cluster_->get_nodes() | std::views::drop(1)) {
+      node.start_process();
+    }
+    wait_for_leader(first_shard);
+    wait_for_leader(second_shard);
+    run_for(2s);
+  }
+};
+
+TEST_F(AbsentMemberScenario, StrongWriteTakesFastPath) {
+  start_without_one_member();
+  const TestSession session = open_session();
+  drop_appends();
+
+  EXPECT_TRUE(execute_request(session, make_set(Consistency::Strong, "item", "1")).used_fast_path);
+}
+
+TEST_F(AbsentMemberScenario, TransactionCommitsInParallel) {
+  start_without_one_member();
+  const TestSession session = open_session();
+  const auto decider_count = count_requests(RequestKind::StrongWrite);
+
+  EXPECT_TRUE(execute_request(session, make_set(Consistency::Strong, "item", "1")
+                                           .set_field(get_key(second_shard), "item", "1"))
+                  .is_ok());
+  EXPECT_EQ(*decider_count, 0);
+}
+
+TEST_F(AbsentMemberScenario, KeyedRequestHasItsFullSizeLimit) {
+  start_without_one_member();
+  SimulatedClient* const client = open_session().client;
+  const TestSession session{client, client->open_unrecorded_session()};
+  const std::string value(3 * mebibyte, 'x');
+  ASSERT_TRUE(
+      execute_request(session, make_set(Consistency::Strong, "save", value, second_shard)).is_ok());
+  Request request = make_get(Consistency::Strong, "save", second_shard);
+  for (int count = 0; count < 5; ++count) {
+    request.set_field(get_key(), "save", value);
+  }
+  request.set_idempotency_key(fmt::format("{{{}}}", get_key())).set_timeout(10s);
+
+  EXPECT_EQ(execute_request(session, request).status.message, "");
 }
 
 }  // namespace

@@ -52,29 +52,5 @@ TEST_F(CollectionScenario, HoldsARankThatDependsOnThePendingScoreOfAnotherMember
   EXPECT_EQ(wait_for_reply(rank).results.at(0).get_integer(), 1);
 }
 
-// Q2.
-TEST_F(CollectionScenario, CreatesASetWithoutAMembersLevelOnlyIfTheShardHasStoredIt) {
-  start_nodes();  // The first restart precedes the leader's first tick.
-  for (const ErrorCode expected_code : {ErrorCode::InvalidArgument, ErrorCode::Ok}) {
-    SimulatedNode& absent_node = *get_followers().back();
-    for (SimulatedNode& node : cluster_->get_nodes()) {
-      node.stop_process(Failure::ProcessCrash);
-    }
-    for (SimulatedNode& node : cluster_->get_nodes()) {
-      if (&node != &absent_node) {
-        node.start_process();
-      }
-    }
-    wait_for_leader();
-    const TestSession session = open_unrecorded_session();
-    const Request request = Request().add_member(get_key(), get_error_name(expected_code), "ada");
-    EXPECT_EQ(execute_request(session, request).status.code, expected_code);
-    absent_node.start_process();
-    run_for(5s);
-    EXPECT_TRUE(execute_request(session, request).is_ok());
-    run_for(100ms);
-  }
-}
-
 }  // namespace
 }  // namespace tandemkv::simulator

@@ -48,17 +48,6 @@ class ParallelCommitScenario : public ScenarioTest {
                     .is_ok());
   }
 
-  // Afterward, no node knows the feature level of that one.
-  void restart_all_nodes_but_one() {
-    for (SimulatedNode& node : cluster_->get_nodes()) {
-      node.stop_process(Failure::ProcessCrash);
-    }
-    run_for(1s);
-    for (std::size_t index = 1; index < cluster_->get_nodes().size(); ++index) {
-      cluster_->get_nodes()[index].start_process();
-    }
-  }
-
   void crash_trader() {
     trader_.client->crash_process(Failure::ProcessCrash);
     run_for(10ms);
@@ -165,33 +154,6 @@ TEST_F(ParallelCommitScenario, ResolvesLocksFromCheckpoints) {
   cluster_->end_faults();
 
   expect_item("absent");
-}
-
-TEST_F(ParallelCommitScenario, UsesDeciderWhileFeatureLevelOfMemberIsUnknown) {
-  options_.shard_count = 2;
-  start_nodes();
-  wait_for_leader();
-  restart_all_nodes_but_one();  // Before the leader's next tick logs the level.
-  const TestSession session = open_session();
-  const auto decider_count = count_requests(RequestKind::StrongWrite);
-
-  for (int count = 1; count <= 2; ++count) {
-    EXPECT_TRUE(execute_request(session, make_trade()).is_ok());
-    EXPECT_EQ(*decider_count, count);
-  }
-}
-
-TEST_F(ParallelCommitScenario, KeepsFeatureLevelThatAllMembersOnceReported) {
-  start_trader();
-  run_for(1s);
-  restart_all_nodes_but_one();
-  const TestSession session = open_session();
-  EXPECT_TRUE(execute_request(session, Request().add_member(get_key(), "guild", "ada")).is_ok());
-  ASSERT_TRUE(execute_request(session, make_trade()).is_ok());
-  const auto decider_count = count_requests(RequestKind::StrongWrite);
-
-  EXPECT_TRUE(execute_request(session, make_trade()).is_ok());
-  EXPECT_EQ(*decider_count, 0);
 }
 
 TEST_F(ParallelCommitScenario, NeedsNoBarrierAndIsLostWithItsDependency) {

@@ -41,6 +41,7 @@ def reserve_ports(port_count):
 class Cluster:
     def __init__(self, directory):
         self.directory = directory
+        self.program = BIN_DIRECTORY / "tandemkv"
         # It must be on tmpfs, and is deleted with this object.
         self._runtime_owner = tempfile.TemporaryDirectory(prefix="tandemkv-test-", dir="/dev/shm")
         self.runtime_directory = pathlib.Path(self._runtime_owner.name)
@@ -49,7 +50,7 @@ class Cluster:
 
     def run_tandemkv(self, *arguments):
         """Returns stdout, or raises CalledProcessError."""
-        result = subprocess.run([BIN_DIRECTORY / "tandemkv", *arguments], env=self.environment,
+        result = subprocess.run([self.program, *arguments], env=self.environment,
                                 capture_output=True, text=True, timeout=120, check=False)
         print(result.stderr, end="")
         result.check_returncode()

@@ -14,3 +14,5 @@ Each set, sorted set and numbered list comes back as a byte string with its head
 **Cost.** `backup` and `scan` of 0.2.0 fail once all nodes of a shard are upgraded, even if no collection exists.
 
 **Test.** `StatusTest.RefusesTheBackupCommandOfRelease02`.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

@@ -14,3 +14,5 @@ Found by a model-labelled tester in 0.3.2. `tests/reproductions/restore_into_old
 **Cost.** One read per shard, also with `restore --dry-run`. A full restore, `--prefix` and `delete-prefix` are refused until the upgrade from 0.2.0 is complete, where they had worked while all leaders were upgraded.
 
 **Test.** `tests/upgrade/test_first_feature_level.py`, whose node reports the level of 0.2.0.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

@@ -11,3 +11,5 @@ Found by a model-labelled tester of partitions.
 **Not fixable in the gateway.** The stored outcome holds the results of the operations of 0.2.0, and only their fingerprint. Recognizing the repeat and formatting its reply would need that release's translation of every command.
 
 **Outcome.** The repeat tells whether the first send was applied, and never applies it again. The upgrade steps in CHANGELOG.md now list all such commands. `list_block_repeat_across_gateway_upgrade.py` checks that list, and the script above is expected to fail.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

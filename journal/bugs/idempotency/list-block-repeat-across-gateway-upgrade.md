@@ -8,3 +8,5 @@ Its repeat on a gateway of 0.3.0 got `DUPLICATE` instead of the first reply. The
 **Cause.** `compute_fingerprint` (src/client/idempotency.cc:90) hashes the native operations, and 0.3.0 translates these commands into other ones.
 
 Another tester found [the same fault](keyed-list-command-differs-across-upgrade.md), whose file has the outcome.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

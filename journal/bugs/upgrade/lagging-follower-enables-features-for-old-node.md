@@ -18,3 +18,5 @@ Level 3 changes no entry. A leader tests it for its own views, and a client take
 **Cost.** A strong write that a leader finds invalid takes another round trip, and is `indeterminate` if the shard fails in between.
 
 **Tests.** `FeatureLevelScenario`, `StrongPathTest.CancelsInvalidWriteThatWitnessesMayHold`, `TransactionTest.ForgetsFeatureLevel2OfFormerLeader`, and `tests/reproductions/lagging_follower_enables_features_for_old_node.py`.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

@@ -17,3 +17,5 @@ The next leader logged parallel prepares. The old node aborted with `cannot deco
 **Cost.** A dead node of 0.2.0 that was a shard's last one can only be replaced by an upgraded node.
 
 **Tests.** `FeatureLevelScenario`, and `tests/reproductions/lost_view_enables_features_for_old_node.py`.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

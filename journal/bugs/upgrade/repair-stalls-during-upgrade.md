@@ -13,3 +13,5 @@ A node of 0.2.0 cannot decode the log of a shard whose members are all upgraded,
 The planner does not prefer an upgraded target: it decides from the cluster map alone, which holds no versions.
 
 **Test.** `FeatureLevelScenario.AddsLearnerOfLevel2WhileOnlyMemberOfThatLevelIsDown` and `StatusAdviceTest.NamesUpgradeOfTargetThatCannotDecodeTheLog`.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

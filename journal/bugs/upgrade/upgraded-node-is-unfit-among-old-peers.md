@@ -11,3 +11,5 @@ Found by a model-labelled tester in 0.3.1. `tests/reproductions/upgraded_node_is
 **Cost.** The first upgraded node keeps its leaderships if it alone is short of CPU, as in 0.2.0.
 
 **Test.** `PlacementScenario.NodeIsNotShortOfCpuAgainstPeersThatReportNoLoad`, with the mutation `H2_count_unreported_load`.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.

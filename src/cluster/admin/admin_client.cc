@@ -192,9 +192,8 @@ Status AdminClient::throttle_replication(ShardId shard,
   for (const auto& [node, reply] : execute_on_all("get_throttle_fence", {{"shard", shard}})) {
     if (reply.is_ok()) {
       calls.emplace_back(AdminCall{node, "throttle", arguments}).arguments.update(*reply);
-    } else if (const ErrorCode code = reply.get_status().code;
-               code == ErrorCode::InvalidArgument || code == ErrorCode::Unauthorized) {
-      // A node before release 0.3.1 lacks the first command. A refusal is logged under the second.
+    } else if (reply.get_status().code == ErrorCode::Unauthorized) {
+      // Only the refusal of the second command is logged.
       calls.push_back({node, "throttle", arguments});
     }
   }

@@ -159,21 +159,6 @@ const std::vector<NodeId>& get_election_voters(const ReplicaReport& newest,
   return candidate == nullptr ? newest.voters : candidate->voters;
 }
 
-// V9: a leader adds no learner of release 0.2 unless one of its live members has that release.
-std::string explain_stalled_move(const ClusterStatus& status, const ReplicaMove& move) {
-  const auto has_release_0_2 = [&](NodeId id) {
-    return std::ranges::any_of(status.nodes, [&](const NodeStatus& node) {
-      return node.id == id && node.version.starts_with("0.2.");
-    });
-  };
-  const ShardStatus& shard = status.get_shard(move.shard);
-  if (!shard.is_available || !has_release_0_2(move.target) ||
-      std::ranges::any_of(shard.voters, has_release_0_2)) {
-    return {};
-  }
-  return fmt::format("its move needs a later version than 0.2.0, so upgrade node {}", move.target);
-}
-
 void append_problem(ShardStatus& status, const std::string& problem) {
   status.problem += (status.problem.empty() || problem.empty() ? "" : "; ") + problem;
 }
@@ -355,9 +340,6 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     if (ShardStatus& item = status.shards.back(); item.problem.empty()) {
       item.problem = domains.describe_concentration(item.voters);
     }
-    if (const ReplicaMove* const move = map.find_move(ShardId{shard})) {
-      append_problem(status.shards.back(), explain_stalled_move(status, *move));
-    }
     status.is_healthy &= status.shards.back().problem.empty();
   }
   status.metadata_shard = status.shards.back();
@@ -376,7 +358,7 @@ Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout)
   }
   // A node of the previous release omits the parts of the map that it does not know.
   const auto get_rank = [](const NodeReport& report) {
-    return std::tuple(report.map_version, report.process.max_cluster_version);
+    return std::tuple(report.map_version, report.process.feature_level);
   };
   const auto newest = std::ranges::max_element(reports, [&](auto& left, auto& right) {
     return right.second.is_ok() &&

@@ -27,7 +27,7 @@ struct NodeStatus {
   std::string version;
   std::int64_t certificate_expiry_time = 0;
   std::string certificate_warning;
-  std::uint32_t feature_level = 0;
+  ClusterVersion feature_level = 0;
   std::string disk_problem;   // Empty while space is ample.
   std::string clock_problem;  // Empty if its clock agrees with the cluster time.
   std::string fitness;

@@ -54,10 +54,8 @@ Result<ClusterMap> MapClient::request_map(AdminCall call, Duration timeout) {
   if (call.command == "change_map") {
     // A node that is cut off from the metadata shard can have the newest map too.
     const auto counts = admin_.execute_on_all("get_command_count");
-    std::stable_partition(contacts.begin(), contacts.end(), [&](const auto& contact) {
-      const Status& status = counts.at(contact.second).get_status();
-      return status.is_ok() || status.code == ErrorCode::InvalidArgument;  // From release 0.2.
-    });
+    std::stable_partition(contacts.begin(), contacts.end(),
+                          [&](const auto& contact) { return counts.at(contact.second).is_ok(); });
   }
   contacts.resize(std::min(contacts.size(), max_contact_count));
   for (const auto& [version, node] : contacts) {
@@ -76,12 +74,10 @@ Result<ClusterMap> MapClient::request_from_contact(AdminCall& call, Duration tim
   if (call.command == "change_map") {
     const Result<nlohmann::json> count =
         admin_.execute_call({contact_, "get_command_count"}, timeout);
-    if (count.is_ok()) {
-      call.arguments["command_count"] = count->at("command_count");
-    } else if (count.get_status().code !=
-               ErrorCode::InvalidArgument) {  // Release 0.2 has no count.
+    if (!count.is_ok()) {
       return count.get_status();
     }
+    call.arguments["command_count"] = count->at("command_count");
   }
   const Result<nlohmann::json> reply = admin_.execute_call(call, timeout);
   if (!reply.is_ok()) {

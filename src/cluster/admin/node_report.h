@@ -13,7 +13,6 @@
 #include "common/quorum.h"
 #include "common/types.h"
 #include "wire/cluster_version.h"
-#include "wire/feature_level.h"
 
 namespace tandemkv {
 
@@ -69,14 +68,12 @@ inline void keep_hottest_keys(std::vector<HotKey>& keys, std::size_t max_count) 
 
 struct ProcessReport {
   std::string version;
-  std::uint32_t feature_level = get_feature_level();  // That all of its shards may use.
-  std::int64_t certificate_expiry_time = 0;           // Unix time in seconds. 0 without TLS.
+  ClusterVersion feature_level = current_cluster_version;  // The highest that its program knows.
+  std::int64_t certificate_expiry_time = 0;                // Unix time in seconds. 0 without TLS.
   std::string certificate_warning;
-  ClusterVersion max_cluster_version = min_cluster_version;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessReport, version, feature_level,
-                                                certificate_expiry_time, certificate_warning,
-                                                max_cluster_version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessReport, version, feature_level, certificate_expiry_time,
+                                   certificate_warning)
 
 // The counts leave out the metadata shard.
 struct NodeReport {

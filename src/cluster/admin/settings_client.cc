@@ -7,36 +7,9 @@
 #include "cluster/admin/cluster_status.h"
 #include "cluster/admin/map_client.h"
 #include "common/check.h"
-#include "common/strong_only_rule.h"
 
 namespace tandemkv {
 namespace {
-
-// A node of release 0.2.0 would take a rule with a key pattern for the name of a field.
-Status check_feature_level(AdminClient& admin, const std::vector<std::string>& changes) {
-  constexpr int key_pattern_feature_level = 2;
-  const auto has_key_pattern = [](const std::string& change) {
-    StoredSettings settings;
-    ClusterConfig config;
-    std::ignore = change_stored_settings(settings, {change});  // The cluster reports an error.
-    apply_stored_settings(settings, config);
-    return std::ranges::any_of(config.strong_only_fields, [](const std::string& text) {
-      return StrongOnlyRule(text).has_key_pattern;
-    });
-  };
-  if (std::ranges::none_of(changes, has_key_pattern)) {
-    return {};
-  }
-  for (const auto& [node, reply] : admin.execute_on_all("status", {{"summary", true}})) {
-    if (reply.is_ok() && reply->at("process").at("feature_level") < key_pattern_feature_level) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "a rule with a key pattern needs feature level {}, which the shards of "
-                        "node {} lack; upgrade and start all nodes first",
-                        key_pattern_feature_level, node);
-    }
-  }
-  return {};
-}
 
 constexpr std::chrono::seconds enforcement_timeout{15};
 
@@ -67,9 +40,6 @@ std::vector<ShardId> list_unenforced_shards(const ClusterStatus& status,
 Result<std::vector<NodeId>> set_stored_settings(AdminClient& admin,
                                                 const std::vector<std::string>& changes) {
   using namespace std::chrono_literals;
-  if (Status status = check_feature_level(admin, changes); !status.is_ok()) {
-    return status;
-  }
   const Result<ClusterMap> map = MapClient(admin).change_map(
       {{.kind = MapChangeKind::ChangeSettings, .assignments = changes}});
   if (!map.is_ok()) {
@@ -96,9 +66,7 @@ Result<std::vector<NodeId>> set_stored_settings(AdminClient& admin,
     const std::vector<Result<std::string>> replies =
         admin.execute_calls(calls, enforcement_timeout);
     for (std::size_t index = 0; index < calls.size(); ++index) {
-      // Release 0.2 does not know that command.
-      if (replies[index].is_ok() ||
-          replies[index].get_status().code == ErrorCode::InvalidArgument) {
+      if (replies[index].is_ok()) {
         synced_nodes.insert(calls[index].node);
       }
     }

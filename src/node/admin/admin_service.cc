@@ -55,7 +55,7 @@ void throttle_replication(Node& node, const std::shared_ptr<ThrottleCounts>& cou
   if (RaftLeader* leader = find_leader(node, arguments, responder)) {
     std::uint64_t& count = (*counts)[arguments.at("shard").get<ShardId>()];
     if (const std::string fence = make_throttle_fence(*leader, count);
-        arguments.value("fence", fence) != fence) {
+        arguments.at("fence") != fence) {
       responder.send_error(
           {ErrorCode::Conflict, "another throttle command or an election has intervened"});
       return;
@@ -258,12 +258,9 @@ AdminService::AdminService(Node& node)
         responder.send_error(status);
       }
     };
-    // A command of release 0.2 sends no count.
     get_map_store().change_map(arguments.at("changes").get<std::vector<MapChange>>(),
                                max_change_attempt_count, send_reply,
-                               arguments.contains("command_count")
-                                   ? std::optional(arguments["command_count"].get<std::int64_t>())
-                                   : std::nullopt);
+                               arguments.at("command_count").get<std::int64_t>());
   });
   // The node has queued the write of its present map, and batches become durable in order.
   add_command("sync_map", [&node](const Json&, const AdminResponder& responder) {

@@ -108,13 +108,10 @@ NodeReport build_node_report(const Node& node, bool is_summary) {
                     .legacy_nodes = node.get_cluster_map().legacy_nodes,
                     .unconverted_shard_count = node.get_cluster_map().unconverted_shards.size(),
                     .request_count = node.get_counters().keyed_requests};
-  report.process.max_cluster_version = current_cluster_version;
   for (Replica* replica : node.get_replicas()) {
     if (replica->get_raft_state().is_inactive()) {
       continue;
     }
-    report.process.feature_level = std::min(report.process.feature_level,
-                                            replica->get_raft_state().get_common_feature_level());
     if (!is_summary) {
       report.replicas.push_back(build_replica_report(node, *replica));
     }

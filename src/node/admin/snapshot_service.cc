@@ -8,7 +8,6 @@
 #include "cluster/snapshot_replies.h"
 #include "common/keys.h"
 #include "store/store_keys.h"
-#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
@@ -39,11 +38,6 @@ nlohmann::json describe_hashes(const Result<ShardHashes>& hashes) {
 
 std::string describe_read_timeout() {
   return fmt::format("a disk read has not returned within {} s", read_timeout.count());
-}
-
-bool may_have_collections(const Replica& replica) {
-  return replica.get_state().get_committed().has_extensions() ||
-         replica.get_raft_state().get_common_feature_level() >= collection_feature_level;
 }
 
 }  // namespace
@@ -298,19 +292,8 @@ void SnapshotService::read_cells(const Request& request) {
   const auto decode_argument = [&](const char* name) {
     return absl::HexStringToBytes(arguments.at(name).get<std::string>());
   };
-  if (const Replica* replica = node_.find_replica(arguments.at("shard"));
-      !arguments.contains("is_hash_only") &&
-      (replica == nullptr || may_have_collections(*replica))) {
-    request.responder.send_error({ErrorCode::InvalidArgument,
-                                  "the command of release 0.2 would misread this shard's records; "
-                                  "use that of release 0.3 or later"});
-    return;
-  }
   queued_reads_.push_back({request.label, arguments.at("shard"), decode_argument("key_prefix"),
-                           decode_argument("cursor"),
-                           arguments.contains("is_hash_only")
-                               ? std::optional(arguments["is_hash_only"].get<bool>())
-                               : std::nullopt,
+                           decode_argument("cursor"), arguments.at("is_hash_only"),
                            request.responder, node_.get_time()});
   start_reads();
 }
@@ -359,9 +342,9 @@ void SnapshotService::finish_read(const Result<ScanResult>& result) {
         Activity::Backup, (node_.get_time() - read->time).count());
     CellsReply reply{result->pairs.get_view(), result->next_key};
     reply.cursor.remove_prefix(std::min(reply.cursor.size(), generation_prefix_bytes));
-    reply.hash = read->is_hash_only.has_value() ? hash_chunk(reply.pairs, reply.cursor) : 0;
-    read->responder.send_bytes(encode_to_string(
-        read->is_hash_only.value_or(false) ? CellsReply{.hash = reply.hash} : reply));
+    reply.hash = hash_chunk(reply.pairs, reply.cursor);
+    read->responder.send_bytes(
+        encode_to_string(read->is_hash_only ? CellsReply{.hash = reply.hash} : reply));
   }
   start_reads();
 }

@@ -45,7 +45,7 @@ class SnapshotService {
     ShardId shard{};
     std::string key_prefix;
     std::string cursor;
-    std::optional<bool> is_hash_only;  // Absent from release 0.2.0, which accepts no hash.
+    bool is_hash_only = false;
     AdminResponder responder;
     Instant time;  // Of its arrival, and then of its start.
   };

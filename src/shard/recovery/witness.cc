@@ -6,7 +6,6 @@
 #include "data/footprint.h"
 #include "raft/wal_records.h"
 #include "shard/request/transaction_parts.h"
-#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
@@ -14,9 +13,6 @@ namespace {
 // These bound the size of a vote and the time of a conflict test.
 constexpr std::size_t max_witness_bytes = 4 * mebibyte;
 constexpr std::size_t max_records_per_key = 32;
-
-// S6: a witness of an earlier level accepts writes to different fields of one record.
-constexpr std::uint32_t record_order_feature_level = 3;
 
 bool is_transaction_part(const ClientRequest& request) {
   return !request.transactions.empty() || !request.participants.empty();
@@ -98,15 +94,6 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (const SlowReason reason = check_stamp(request, replica); reason != SlowReason::None) {
     return reason;
   }
-  if (fast_index != 0 && replica.get_common_feature_level() < record_order_feature_level) {
-    return SlowReason::OldView;
-  }
-  // Q2, T6: a vote could carry the record to a candidate that cannot decode it.
-  if (!committed.has_extensions() &&
-      (has_collection_operation(operations) || needs_parallel_commit_level(request)) &&
-      replica.get_common_feature_level() < collection_feature_level) {
-    return SlowReason::OldView;
-  }
   // A candidate of cluster version 3 cannot decode fence_bound, and a record without it would pass
   // a later fence (R10).
   if (request.fence_bound != 0 && !environment_.has_cluster_version(4)) {
@@ -132,8 +119,7 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   // X5: a witness cannot confirm its clock, so no replay of its record may depend on the time.
   ClientRequest timed_request = request;
   timed_request.witness_time_ms = INT64_MAX;
-  // Release 0.2 cannot decode a record that has this field.
-  timed_request.settings_version_bound = 0;
+  timed_request.settings_version_bound = 0;  // A replay does not test it.
   ByteBuffer& encoded_request = environment_.scratch.encoded_record;
   encoded_request.clear_contents();
   encode_fields(encoded_request, timed_request);
@@ -151,8 +137,7 @@ void Witness::add_record(const ClientRequest& request, Operations operations,
   reservation_.set_byte_count(reservation_.get_byte_count() + sizeof(WitnessRecord) +
                               encoded_request.size());
   records_.insert_item(request.id,
-                       {std::string(encoded_request), request.view, request.witness_time_ms,
-                        report_time, fast_index},
+                       {std::string(encoded_request), request.view, report_time, fast_index},
                        operations);
 }
 

@@ -13,9 +13,8 @@ namespace tandemkv {
 struct WitnessRecord {
   std::string request;  // The encoded ClientRequest.
   Position view;
-  std::int64_t time_ms = 0;  // ClientRequest::witness_time_ms.
-  Instant report_time;       // S4: when to report the record to the leader.
-  LogIndex fast_index = 0;   // At the leader, the record's entry.
+  Instant report_time;      // S4: when to report the record to the leader.
+  LogIndex fast_index = 0;  // At the leader, the record's entry.
 
   [[nodiscard]] std::string_view get_operations() const {
     return decode_trusted<ClientRequest>(request).operations;

@@ -175,12 +175,6 @@ std::optional<Evaluation> Executor::find_transaction_conflict(const ClientReques
   if (!is_prepare && request.participants.empty()) {
     return std::nullopt;
   }
-  // T6. With this result, a client retries in a form that every member can decode.
-  if (!is_replay && needs_parallel_commit_level(request) && !permits_collections_()) [[unlikely]] {
-    return Evaluation{.outcome = ErrorCode::Conflict,
-                      .result = get_omitted_result(),
-                      .has_ineffective_mutation = true};
-  }
   // T9: the part may have completed under the leader that granted a lock without record reads.
   const TransactionId* const transaction = is_replay
                                                ? latest_.get_locks().find_conflict(bound.operations)

@@ -75,8 +75,7 @@ class Executor {
                   const RecordCallback& handle_record = nullptr);
 
   void begin_evaluation(Evaluator& evaluator, const EvaluationInput& input) const {
-    evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells,
-                            &permits_collections_);
+    evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells);
   }
   // Increases when a record with is_watched changes. A commit does not change the latest state.
   [[nodiscard]] std::uint64_t count_watched_changes(bool is_latest_state) const {
@@ -140,10 +139,6 @@ class Executor {
   ControlState latest_;
   LogIndex mismatch_index_ = 0;  // Of the last HashMismatch entry that was pending in this term.
   PendingVersions versions_;
-  // Q2. A leader that has restarted does not know the level of a member that is down.
-  const std::function<bool()> permits_collections_ = [this] {
-    return latest_.has_extensions() || raft_.get_common_feature_level() >= collection_feature_level;
-  };
   Reservation pending_entries_;
   Reservation pinned_memory_;                                // Of versions_.
   Reservation client_table_;                                 // Of latest_.

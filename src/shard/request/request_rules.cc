@@ -388,11 +388,6 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   if (request.kind == RequestKind::Prepare && request.waits_for_lock) {
     reply.is_contended = attempt.waiter != nullptr && attempt.waiter->contended_cell_hash;
   }
-  if (request.kind == RequestKind::Prepare || !request.participants.empty()) {
-    // A leader that has restarted does not know the level of a member that is down.
-    reply.feature_level = std::max(raft_.get_common_feature_level(),
-                                   committed_.has_extensions() ? parallel_commit_feature_level : 0);
-  }
   replies_.queue_reply(attempt.get_address(), reply, index);
   // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
   if (reason != SlowReason::None) {

@@ -19,12 +19,6 @@ inline std::vector<TransactionId> list_other_parts(const ClientRequest& prepare)
   return parts;
 }
 
-// T6, I5: true if a node of release 0.2 cannot decode the entry or the witness record of request.
-inline bool needs_parallel_commit_level(const ClientRequest& request) {
-  return request.transactions.size() > 1 || request.collects_outcomes ||
-         !request.part_outcomes.empty();
-}
-
 // T5, I5: stands for a result that the shard does not store.
 inline std::string_view get_omitted_result() {
   static const std::string result = encode_to_string(ResultItem{ResultItemKind::Omitted});

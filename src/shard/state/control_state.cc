@@ -17,8 +17,7 @@ std::size_t get_heap_bytes(const KeptResult& kept) {
   return kept.shared_outcome.size() + kept.participants.size() * sizeof(ShardId);
 }
 
-// These two hold the fields of feature level 2. A state that never had any has the encoding of
-// release 0.2.0, so that the replicas of both releases exchange snapshots and agree on hashes.
+// T6, I5: these two hold the fields that follow the rest of the encoding, once there has been any.
 struct KeptResultExtension {
   RequestId id;
   TransactionId transaction;

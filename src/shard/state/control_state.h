@@ -96,9 +96,6 @@ class ControlState {
   // Whether it applies to a given replica is for CellIntegrity::get_hash_mismatch to say (D4).
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const { return hash_mismatch_; }
 
-  // T6, I5, Q2: true once an entry has needed feature level 2.
-  [[nodiscard]] bool has_extensions() const { return has_extensions_; }
-
   // Equal states have equal encodings.
   [[nodiscard]] std::string encode_state() const;
   static ControlState decode_state(std::string_view bytes);
@@ -124,7 +121,7 @@ class ControlState {
   Epoch entry_epoch_ = Epoch::None;
   LogIndex fence_index_ = 0;
   HashMismatch hash_mismatch_;
-  bool has_extensions_ = false;
+  bool has_extensions_ = false;  // Part of the encoding, whose hash the replicas compare.
 };
 
 }  // namespace tandemkv

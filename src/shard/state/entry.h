@@ -29,7 +29,7 @@ enum class EntryKind : std::uint8_t {
   ExpireClients = 8,       // ClientExpiryDetail.
   View = view_entry_kind,  // View.
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
-  FeatureLevel = 11,       // Q2: all members have reported level 2.
+  FeatureLevel = 11,       // Only the previous release appends it. It changes no record.
   Fence = 20,              // Empty (R11).
   TermLeader = 22,         // TermLeader. Needs cluster version 4.
   HashMismatch = 24,       // HashMismatch, which replaces the previous one (D4).

@@ -9,10 +9,10 @@
 
 #include "common/check.h"
 #include "common/files.h"
+#include "migration/store_conversion.h"
 #include "runtime/file_operations.h"
 #include "store/posix/posix_directory.h"
 #include "store/posix/quarantine.h"
-#include "store/posix/rocksdb_import.h"
 #include "store/tables/store_reads.h"
 
 namespace tandemkv {
@@ -20,25 +20,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// As a file, it marks the RocksDB database of release 0.1. As a directory, it keeps that release
-// from starting, which would otherwise find an empty store.
-constexpr const char* current_name = "CURRENT";
-// An empty directory. While it exists, the tables and catalogs hold only copies from that database.
-constexpr const char* conversion_marker_name = "CONVERTING";
-
 bool has_catalog(const fs::path& directory) {
   return absl::c_any_of(catalog_names, [&](const char* name) {
     std::error_code error;
     return exists(directory / name, error) || error;
   });
-}
-
-void remove_files(const fs::path& directory, const auto& should_remove) {
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (should_remove(entry.path())) {
-      remove(entry.path());
-    }
-  }
 }
 
 // A missing or unreadable file of cells is damage, which a read reports. A lack of permissions is
@@ -64,72 +50,12 @@ std::optional<OpenFailure> check_files(OpenedStore& store, ShardId last_shard) {
   return std::nullopt;
 }
 
-void sync_entries(StoreDirectory& directory) {
-  if (const std::error_code error = directory.sync_entries()) {
-    throw fs::filesystem_error("cannot sync", directory.get_path(), error);
-  }
-}
-
-void remove_converted_files(StoreDirectory& directory) {
-  remove_files(directory.get_path(), [](const fs::path& path) {
-    return is_data_file(path.native()) || path.stem() == "catalog";
-  });
-  sync_entries(directory);
-}
-
-void remove_conversion_marker(StoreDirectory& directory) {
-  if (remove(directory.get_path() / conversion_marker_name)) {
-    sync_entries(directory);
-  }
-}
-
-// Fails without a change if the directory has tables or catalogs that no conversion has left.
-std::optional<OpenFailure> begin_conversion(StoreDirectory& directory) {
-  if (!exists(directory.get_path() / conversion_marker_name) &&
-      (has_catalog(directory.get_path()) ||
-       has_file_with_extension(directory.get_path(), table_extension))) {
-    return OpenFailure{
-        "it has both the file CURRENT of release 0.1 and the tables or catalogs of a later "
-        "release; restore one complete copy of the data directory, or empty the data directory so "
-        "that the other replicas rebuild it"};
-  }
-  create_directory(directory.get_path() / conversion_marker_name);
-  remove_converted_files(directory);
-  return std::nullopt;
-}
-
-// The import takes effect when CURRENT is removed. Until then, each start repeats it.
-void commit_conversion(OpenedStore& store) {
-  const fs::path& directory = store.files.directory->get_path();
-  if (store.has_unconverted_groups) {
-    const fs::path path =
-        quarantine_files(directory, QuarantineMode::Link, [](const fs::path& file) {
-          return is_rocksdb_file(file) || file.filename() == current_name;
-        });
-    spdlog::error("keeping the files of the damaged store in {}", path.native());
-  }
-  remove(directory / current_name);
-  create_directory(directory / current_name);
-  sync_entries(*store.files.directory);
-}
-
-void remove_conversion(StoreDirectory& directory) {
-  remove_converted_files(directory);
-  remove_conversion_marker(directory);
-}
-
 void prepare_writing(OpenedStore& store) {
-  const fs::path& directory = store.files.directory->get_path();
   const OpeningPhase phase = std::exchange(store.phase, OpeningPhase::Writing);
-  if (phase == OpeningPhase::Converted) {
-    commit_conversion(store);
-  }
-  create_directory(directory / current_name);
-  remove_files(directory, is_rocksdb_file);
+  finish_conversion(store, phase == OpeningPhase::Converted);
   if (phase == OpeningPhase::Reading) {
     store.start_writing();
   }
-  remove_conversion_marker(*store.files.directory);
 }
 
 std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, FileDescriptor lock,
@@ -137,10 +63,10 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
   std::unique_ptr<StoreDirectory> locked_directory =
       make_posix_directory(options.directory, std::move(lock), options.disk_space);
   StoreDirectory& directory = *locked_directory;
-  const bool needs_upgrade = is_regular_file(options.directory / current_name);
+  const bool needs_upgrade = has_rocksdb_store(options.directory);
   CatalogContents contents;
   if (needs_upgrade) {
-    if (auto failure = begin_conversion(directory)) {
+    if (auto failure = begin_conversion(directory, has_catalog(options.directory))) {
       return failure;
     }
   } else if (!has_catalog(options.directory) && has_stored_keys(options.directory)) {
@@ -155,14 +81,9 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
     return failure;
   }
   if (needs_upgrade) {
-    spdlog::info("converting the record store of release 0.1 once");
-    store->start_writing();
-    if (auto failure = import_rocksdb(*store, options.can_quarantine_corrupt_store,
-                                      store->has_unconverted_groups)) {
-      remove_conversion(directory);
+    if (auto failure = convert_store(*store, options.can_quarantine_corrupt_store)) {
       return failure;
     }
-    store->phase = OpeningPhase::Converted;
   }
   // A new store has nothing to lose, and must exist before the first WAL segment.
   if (!options.defers_writing || !has_store(options.directory)) {
@@ -174,8 +95,7 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
 }
 
 bool is_store_file(const fs::path& path) {
-  return is_data_file(path.native()) || path.stem() == "catalog" || is_rocksdb_file(path) ||
-         path.filename() == current_name || path.filename() == conversion_marker_name;
+  return is_data_file(path.native()) || path.stem() == "catalog" || is_conversion_file(path);
 }
 
 Result<std::unique_ptr<OpenedStore>> open_or_quarantine(const TableStoreOptions& options) {
@@ -257,8 +177,7 @@ Status cancel_opening(OpenedStore& store) {
 }
 
 bool has_store(const fs::path& directory) {
-  std::error_code ignored_error;
-  return has_catalog(directory) || is_regular_file(directory / current_name, ignored_error);
+  return has_catalog(directory) || has_rocksdb_store(directory);
 }
 
 bool has_stored_keys(const fs::path& directory) {

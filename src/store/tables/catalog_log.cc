@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "common/keys.h"
-#include "store/tables/partition_catalog.h"
+#include "migration/partition_catalog.h"
 #include "wire/codec.h"
 
 namespace tandemkv {

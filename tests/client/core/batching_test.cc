@@ -27,7 +27,7 @@ TEST_F(BatchingTest, IntervalIsAThirdOfTheRoundTripUpToBatchInterval) {
 
 TEST_F(BatchingTest, NoMessageOfASequentialCallerWaitsForABatch) {
   const Connection& leader = measure_round_trip(3ms);
-  submit_request(make_write(Strong, 0).delete_record(make_key(1)));
+  submit_request(make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(0)));
   for (const RequestKind kind :
        {RequestKind::Prepare, RequestKind::StrongWrite, RequestKind::CommitTransaction}) {
     EXPECT_FALSE(leader.may_wait_for_batch);

@@ -123,6 +123,12 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
     info.term = get_successor(info.term);
     info.leader = NodeId{node};
     info.view = {info.term, 1000};
+    for (const auto& [id, shard] : std::exchange(watches_, {})) {
+      if (!silent_nodes.contains(get_connection(id).node)) {
+        info.shard = shard;
+        deliver_message(id, info);
+      }
+    }
   }
 
   // Returns the time at which the client next needs to run.
@@ -157,6 +163,7 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
     ByteBuffer output;
     BatchTiming batch_timing;
     bool may_wait_for_batch = false;  // Applies to the last frame.
+    bool has_lookup = false;
   };
   std::deque<Connection> connections;
   std::unique_ptr<ClientCore> core;
@@ -192,6 +199,10 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
       deliver_message(id, *refusal);
     } else if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup)) {
       ++lookup_count;
+      if (std::exchange(get_connection(id).has_lookup, true) &&
+          get_connection(id).node != info.leader) {
+        watches_.emplace(id, lookup.shard);
+      }
       info.shard = lookup.shard;
       info.time_ms = get_wall_time_ms();
       deliver_message(id, info);
@@ -225,6 +236,7 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
   Instant time_{1000s};
   RequestNumber last_number_ = 0;
   std::map<RequestKind, std::vector<ReceivedRequest>> requests_;
+  std::set<std::pair<ConnectionId, ShardId>> watches_;  // H8.
 };
 
 }  // namespace tandemkv

@@ -26,19 +26,6 @@ TEST_F(StrongPathTest, FastPathNeedsSuperquorumAndIsReportedWithNextRequest) {
   EXPECT_EQ(take_request(RequestKind::CausalRead).fast_completion, (Position{Term{1}, 9}));
 }
 
-// X5: a leader of release 0.2 calls a write to a record with a deadline fast.
-TEST_F(StrongPathTest, CountsNoAcceptanceFromAfterDeadlineOfFastReply) {
-  const PendingReply reply = submit_request(make_write(Strong, 0));
-  const std::vector<ReceivedRequest> copies = take_requests(RequestKind::Witness);
-  send_reply(take_request(RequestKind::StrongWrite), {.kind = ReplyKind::Fast, .time_ms = 100});
-  send_reply(copies[0], {.kind = ReplyKind::Accepted, .time_ms = INT64_MAX});
-  send_reply(copies[1], {.kind = ReplyKind::Accepted, .time_ms = 99});
-  send_reply(copies[2], {.kind = ReplyKind::Accepted, .time_ms = 99});
-  EXPECT_EQ(get_code(reply), std::nullopt);
-  send_reply(copies[3], {.kind = ReplyKind::Accepted, .time_ms = 99});
-  EXPECT_EQ(get_code(reply), ErrorCode::Ok);
-}
-
 TEST_F(StrongPathTest, SkipsWitnessesWhileKeyIsContended) {
   for (const std::size_t expected_count : {4, 0, 0}) {
     submit_request(make_write(Strong, 0));
@@ -283,7 +270,6 @@ TEST_F(TransactionTest, AbortsAndRetriesConflictUnderNewId) {
 class FailureConfirmationTest : public ScriptedClusterTest {
  protected:
   void start_transaction(Request request = Request()) {
-    info.feature_level = parallel_commit_feature_level;
     reply = submit_request(request.require_exists(make_key(0), "field")
                                .require_exists(make_key(1), "field")
                                .require_exists(make_key(2), "field")
@@ -361,7 +347,6 @@ TEST_F(FailureConfirmationTest, StoresNoUnconfirmedFailure) {
 }
 
 TEST_F(TransactionTest, QueuesForContendedPartsInShardOrder) {
-  info.feature_level = parallel_commit_feature_level;
   for (const ReceivedRequest& prepare : start_transaction()) {
     EXPECT_FALSE(prepare.waits_for_lock);
     send_reply(prepare, {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
@@ -377,17 +362,7 @@ TEST_F(TransactionTest, QueuesForContendedPartsInShardOrder) {
   EXPECT_FALSE(take_request(RequestKind::StrongWrite).waits_for_lock);
 }
 
-TEST_F(TransactionTest, QueuesNoPartOnShardWithOldNode) {
-  for (const ReceivedRequest& prepare : start_transaction()) {
-    send_reply(prepare, {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
-  }
-  advance_time(5ms);
-  const std::vector<ReceivedRequest> prepares = take_requests(RequestKind::Prepare);
-  EXPECT_EQ(std::ranges::count(prepares, false, &ReceivedRequest::waits_for_lock), 2);
-}
-
 TEST_F(TransactionTest, RisksDeadlockInEveryFourthRetryWithGrowingWait) {
-  info.feature_level = parallel_commit_feature_level;
   submit_request(
       make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(0)).set_timeout(10s));
   std::vector<std::uint32_t> waits_ms;
@@ -409,38 +384,9 @@ TEST_F(TransactionTest, RisksDeadlockInEveryFourthRetryWithGrowingWait) {
   EXPECT_GE(waits_ms.at(5), 160);
 }
 
-TEST_F(TransactionTest, CommitsInParallelOnceRepliesReportFeatureLevel) {
-  const Request trade = make_write(Strong, 0).delete_record(make_key(1));
-  const ClientReply success{.kind = ReplyKind::Committed,
-                            .feature_level = parallel_commit_feature_level};
-  submit_request(trade);
-  send_reply(take_request(RequestKind::Prepare), success);
-  send_reply(take_request(RequestKind::StrongWrite), success);
-  submit_request(trade);
-  EXPECT_EQ(take_requests(RequestKind::Prepare).size(), 2);
-}
-
-// The view of a node of release 0.3.0 may have been outdated.
-TEST_F(TransactionTest, ForgetsFeatureLevel2OfFormerLeader) {
-  const Request trade = make_write(Strong, 0).delete_record(make_key(1));
-  const ClientReply success{.kind = ReplyKind::Committed,
-                            .feature_level = parallel_commit_feature_level};
-  submit_request(trade);
-  send_reply(take_request(RequestKind::Prepare), success);
-  send_reply(take_request(RequestKind::StrongWrite), success);
+TEST_F(TransactionTest, KeepsSizeLimitOfKeyedRequestUnderNewLeader) {
   submit_request(make_read(Causal, 0));
   info.term = Term{2};
-  send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::NotLeader});
-  advance_time(100ms);
-  submit_request(trade, 2);
-  EXPECT_EQ(take_requests(RequestKind::Prepare).size(), 1);
-}
-
-TEST_F(TransactionTest, KeepsSizeLimitOfKeyedRequestUntilNewLeaderReportsItsLevel) {
-  info.feature_level = large_transaction_feature_level;
-  submit_request(make_read(Causal, 0));
-  info.term = Term{2};
-  info.feature_level = 0;
   send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::NotLeader});
   advance_time(100ms);
   const std::string value(5 * mebibyte, 'x');
@@ -481,6 +427,7 @@ TEST_F(TransactionTest, IndeterminateDeciderPartIsDecidedByCancellation) {
   prepare_transaction();
   advance_time(2s);
   EXPECT_EQ(get_code(reply), ErrorCode::Indeterminate);
+  advance_time(500ms);  // The client replaces the connection on which the leader was silent.
   EXPECT_THAT(take_requests(RequestKind::AbortTransaction), IsEmpty());
   send_reply(take_request(RequestKind::Cancel), {.kind = ReplyKind::Committed});
   EXPECT_EQ(take_requests(RequestKind::CommitTransaction).size(), 2);

@@ -1,4 +1,4 @@
-#include "backup/legacy_backup.h"
+#include "migration/legacy_backup.h"
 
 #include <fstream>
 #include <vector>
@@ -7,7 +7,6 @@
 #include "common/file_error.h"
 #include "common/keys.h"
 #include "wire/codec.h"
-#include "wire/operations.h"
 
 namespace tandemkv {
 namespace {
@@ -16,16 +15,6 @@ constexpr char operations_block = 'o';
 constexpr char summary_block = 's';
 
 }  // namespace
-
-Status visit_operations(std::string_view encoded_operations,
-                        const OperationHandler& handle_operation) {
-  std::vector<Operation> operations;
-  Status status = decode_operations(encoded_operations, operations);
-  for (std::size_t index = 0; index < operations.size() && status.is_ok(); ++index) {
-    status = handle_operation(operations[index]);
-  }
-  return status;
-}
 
 Result<BackupSummary> read_legacy_backup(const std::filesystem::path& path,
                                          const OperationHandler& handle_operation) {

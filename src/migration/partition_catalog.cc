@@ -1,4 +1,4 @@
-#include "store/tables/partition_catalog.h"
+#include "migration/partition_catalog.h"
 
 #include <algorithm>
 #include <iterator>

@@ -1,4 +1,4 @@
-#include "store/posix/rocksdb_import.h"
+#include "migration/rocksdb_import.h"
 
 #include <rocksdb/db.h>
 #include <spdlog/spdlog.h>
