@@ -37,6 +37,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       network_(scheduler_),
       config_(make_config(options)),
       has_admin_service_(options.has_admin_service),
+      vouches_for_sole_replicas_(options.replica_count == 1 && options.vouches_for_sole_replicas),
       initial_cluster_id_(options.is_legacy ? ClusterId::Legacy
                                             : make_cluster_id(get_random().draw_bits())),
       initial_cluster_version_(options.cluster_version),
@@ -83,7 +84,12 @@ void SimulatedCluster::run_operator() {
     }
   }
   for (SimulatedNode& node : nodes_) {
-    if (vouches_for_disks_ && node.is_running()) {
+    const auto is_unverified = [](const Replica* replica) {
+      return replica->get_raft_state().get_trust() == Trust::Unverified;
+    };
+    if (node.is_running() &&
+        (vouches_for_disks_ || (vouches_for_sole_replicas_ &&
+                                absl::c_any_of(node.get_node().get_replicas(), is_unverified)))) {
       node.get_process().post_event([this, &node] { vouch_for_current_disks(node); });
     }
   }
@@ -120,7 +126,7 @@ void SimulatedCluster::vouch_for_current_disks(SimulatedNode& node) {
         has_excluded_voter |= trust == Trust::Excluded;
       }
     }
-    if (has_excluded_voter && view->has_voter(node.get_id()) &&
+    if ((has_excluded_voter || view->get_voter_count() == 1) && view->has_voter(node.get_id()) &&
         !quorum.has_quorum(view->get_voter_count())) {
       scheduler_.write_trace("fault: the operator vouches for {} in shard={}", node.get_name(),
                              state.get_shard());
@@ -140,9 +146,11 @@ void SimulatedCluster::create_cluster() {
   }
   if (Result<ClusterMap> map = plan_creation(config_, reports, initial_cluster_id_); map.is_ok()) {
     map->cluster_version = initial_cluster_version_;
-    // The upgrade leaves a node without a replica empty. The spare nodes have the last disk ids.
-    if (initial_cluster_id_ == ClusterId::Legacy) {
-      map->founding_disks.resize(map->nodes.size());
+    // The upgrade leaves a node without a replica empty.
+    for (const auto& [node, report] : reports) {
+      if (initial_cluster_id_ == ClusterId::Legacy && map->find_node(node) == nullptr) {
+        std::erase(map->founding_disks, report->disk_id);
+      }
     }
     get_node(map->nodes.front().id).send_initial_map(*map);
   }

@@ -28,6 +28,8 @@ struct ClusterOptions {
   // The cluster starts without an id, as after an upgrade (N5). Needs has_admin_service.
   bool is_legacy = false;
   bool has_table_store = false;  // See SimulatedStorageOptions.
+  // With one replica per shard, the operator vouches for current disks before start_vouching too.
+  bool vouches_for_sole_replicas = true;
   std::vector<std::string> strong_only_fields;
   Settings settings;
   // A lower one lasts until raise_cluster_version, or with has_admin_service until all have run.
@@ -119,6 +121,7 @@ class SimulatedCluster {
   Network network_;
   ClusterConfig config_;
   const bool has_admin_service_;
+  const bool vouches_for_sole_replicas_;
   const ClusterId initial_cluster_id_;
   const ClusterVersion initial_cluster_version_;
   bool replaces_foreign_disks_ = false;

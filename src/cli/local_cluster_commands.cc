@@ -2,6 +2,7 @@
 #include <memory>
 #include <numeric>
 #include <optional>
+#include <thread>
 #include <tuple>
 
 #include "cli/admin_support.h"
@@ -114,6 +115,50 @@ Result<LocalCluster> open_local_cluster(const ClusterArguments& arguments) {
                       arguments.first_loop_core);
 }
 
+// Repeats the command while a node that has joined answers Unavailable. Returns the sum of the
+// member count_name of the replies.
+Result<int> execute_on_members(AdminClient& admin, const std::string& command,
+                               const nlohmann::json& arguments, const std::string& count_name) {
+  const auto deadline = std::chrono::steady_clock::now() + serving_timeout;
+  int count = 0;
+  for (const NodeConfig& node : admin.get_config().nodes) {
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+      const Result<nlohmann::json> reply = admin.execute_call({node.id, command, arguments});
+      const Status& status = reply.get_status();
+      if (reply.is_ok() || status.message.find(empty_node_message) != std::string::npos) {
+        count += reply.is_ok() ? reply->at(count_name).get<int>() : 0;
+        break;
+      }
+      if (status.code == ErrorCode::InvalidArgument ||
+          std::chrono::steady_clock::now() >= deadline) {
+        return status;
+      }
+    }
+  }
+  return count;
+}
+
+// This command is an operator's act, and a local cluster has no other machine.
+Status release_after_reboot(const ClusterConfig& config) {
+  if (config.replica_count > 1) {
+    return {};
+  }
+  const auto admin = AdminClient::open_cluster(config);
+  if (!admin.is_ok()) {
+    return admin.get_status();
+  }
+  const Result<int> replica_count = execute_on_members(
+      **admin, "vouch", {{"is_former_machine_reset", true}, {"is_unchecked", true}},
+      "vouched_count");
+  if (replica_count.is_ok() && *replica_count > 0) {
+    fmt::print(
+        "Vouched for {} sole replicas, which cannot tell after a reboot whether their data is an "
+        "old copy.\n",
+        *replica_count);
+  }
+  return replica_count.get_status();
+}
+
 Status start_cluster(const ClusterArguments& arguments) {
   Status status = prepare_config_file(arguments);
   Result<LocalCluster> cluster = status.is_ok() ? open_local_cluster(arguments) : status;
@@ -123,6 +168,9 @@ Status start_cluster(const ClusterArguments& arguments) {
   status = cluster->start_nodes(cluster->get_node_ids());
   if (status.is_ok()) {
     status = cluster->create_if_empty(serving_timeout);
+  }
+  if (status.is_ok()) {
+    status = release_after_reboot(cluster->get_config());
   }
   if (status.is_ok()) {
     status = cluster->add_missing_id(serving_timeout);

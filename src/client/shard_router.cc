@@ -69,19 +69,27 @@ std::optional<Duration> ShardRouter::get_cluster_time() const {
   return context_.get_time().time_since_epoch() + *cluster_time_offset_;
 }
 
+// A node repeats its advice at least once in the longest wait of a request.
+std::string_view ShardRouter::get_advice(ShardId shard) const {
+  const ShardRoute& route = get_route(shard);
+  const bool is_recent = context_.get_time() - route.advice_time <=
+                         std::chrono::milliseconds(max_leader_wait_ms) + node_silence_timeout;
+  return is_recent ? route.advice : std::string_view();
+}
+
 std::string ShardRouter::describe_outage(ShardId shard) const {
   const ShardRoute& route = get_route(shard);
   if (route.has_ready_leader()) {
-    return fmt::format("node {}, the leader of shard {}, did not complete it", route.leader->node,
-                       shard);
+    return fmt::format("node {}, the leader of shard {}, did not complete it{}", route.leader->node,
+                       shard, get_advice(shard));
   }
   std::string description = fmt::format("shard {} has no reachable leader", shard);
   for (const NodeLink* replica : list_replicas(route)) {
     if (!replica->last_error.is_ok()) {
-      return fmt::format("{} ({})", description, replica->last_error.message);
+      return fmt::format("{} ({}){}", description, replica->last_error.message, get_advice(shard));
     }
   }
-  return description;
+  return description.append(get_advice(shard));
 }
 
 Duration ShardRouter::get_outage(ShardId shard) const {
@@ -167,6 +175,12 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
       route.watched_replica = &sender;
       route.next_lookup_time = context_.get_time() + watched_lookup_interval;
     }
+  }
+  if (!info.advice.empty()) [[unlikely]] {
+    route.advice = fmt::format("; node {} {}", sender.node, info.advice);
+    route.advice_time = context_.get_time();
+  } else if (info.leader == sender.node) {
+    route.advice.clear();
   }
   route.client_floor = std::max(route.client_floor, info.client_floor);
   if (info.time_ms > 0) {

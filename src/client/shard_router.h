@@ -38,6 +38,8 @@ struct ShardRoute {
   OutageDetector outage_detector;
   RollbackDetector rollback_detector;
   bool is_confirming_outage = false;  // No ShardInfo has arrived since confirm_outage.
+  std::string advice;                 // The last that a ShardInfo had, with its sender.
+  Instant advice_time;
 
   [[nodiscard]] bool has_ready_leader() const { return leader != nullptr && leader->is_ready; }
   [[nodiscard]] const std::vector<NodeLink*>& get_likely_voters() const {
@@ -68,6 +70,8 @@ class ShardRouter {
   [[nodiscard]] std::optional<Duration> get_cluster_time() const;
   // Returns why shard has not answered, for an error message.
   [[nodiscard]] std::string describe_outage(ShardId shard) const;
+  // The end of an error message, with what an operator may have to do, or empty.
+  [[nodiscard]] std::string_view get_advice(ShardId shard) const;
 
   // H6: for how long shard is known to have been unavailable, or 0.
   [[nodiscard]] Duration get_outage(ShardId shard) const;

@@ -85,6 +85,9 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
     map.cluster_version = std::min(map.cluster_version, report->max_cluster_version);
     // N7: the other nodes too, which may still expect the cluster that this one replaces.
     map.founding_disks.push_back(report->disk_id);
+    if (report->start_id != report->disk_id && report->start_id != DiskId::None) {
+      map.founding_disks.push_back(report->start_id);
+    }
   }
   return map;
 }

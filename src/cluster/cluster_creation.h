@@ -16,6 +16,8 @@ struct IdentityReport {
   std::uint64_t placement_hash = 0;
   std::vector<NodeId> legacy_nodes;
   ClusterVersion max_cluster_version = min_cluster_version;  // Of the node's program.
+  // Set with disk_id, and drawn by the running process. It is disk_id unless that is older.
+  DiskId start_id = DiskId::None;
 };
 
 using IdentityReports = std::map<NodeId, Result<IdentityReport>>;

@@ -39,6 +39,9 @@ struct Settings {
   Duration leader_return_delay = std::chrono::seconds(5);
   Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
   bool confirm_epochs_ahead = true;
+  // V7. Saves the operator's vouch after a reboot. Off, since an old copy of a disk would then lose
+  // writes silently. Turn it on where no disk is ever restored (journal/protocol/old-disks.md).
+  bool trust_disks_after_reboot = false;
   std::size_t min_link_window_bytes = 4 * kibibyte;    // B5. Only the simulator varies it.
   std::size_t retained_log_bytes = memory_bytes / 16;  // Committed entries kept for slow followers.
   std::size_t retained_wal_bytes = 8192 * mebibyte;    // The same on disk.

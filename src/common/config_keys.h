@@ -75,6 +75,8 @@ void visit_settings_keys(auto& settings, auto&& visit) {
         duration_or_zero_range);
   visit("confirm_epochs_ahead", settings.confirm_epochs_ahead,
         "Confirms higher epochs before a request needs them.");
+  visit("trust_disks_after_reboot", settings.trust_disks_after_reboot,
+        "Replaces `shard vouch`. Only if no disk is ever restored from a copy or snapshot.");
   visit("retained_log_bytes", settings.retained_log_bytes,
         "Committed entries that a node keeps for slow followers.", ValueRange{.min = 0});
   visit("retained_wal_bytes", settings.retained_wal_bytes,

@@ -31,8 +31,9 @@ class QuorumCounter {
     const std::size_t majority = voter_count / 2 + 1;
     // Any minority of the unverified disks may be old. With one voter missing, they and that voter
     // could be all of an earlier quorum. An excluded voter is missing too: it may have been the
-    // only one to know that the others are no longer the voters.
-    return verified_count_ >= majority || intact_count_ == voter_count;
+    // only one to know that the others are no longer the voters. A sole voter has no other
+    // that could show its disk to be old.
+    return verified_count_ >= majority || (intact_count_ == voter_count && voter_count > 1);
   }
 
  private:

@@ -61,7 +61,8 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
       map_follower_(id, config_, map_, addresses_, client_, cluster_clock_,
                     worker_.get_replica_set(),
                     std::bind_front(&Node::spread_cluster_version, this)),
-      identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_) {
+      identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_),
+      disk_voucher_(config_.settings, environment.clock, worker_.get_replica_set()) {
   environment.memory_budget.set_node_limits(config_.settings);
   links_.set_machine_id(environment.machine_id);
 }
@@ -232,6 +233,7 @@ void Node::run_timers(Duration lateness) {
     }
   }
   announce_wal_end();
+  disk_voucher_.run_timers();
   links_.run_timers(lateness);
   fitness_.run_timers(lateness);
   cluster_clock_.update_bounds();

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/disk_voucher.h"
 #include "node/fitness_monitor.h"
 #include "node/inbound_connections.h"
 
@@ -66,6 +67,7 @@ class Node {
   [[nodiscard]] const FitnessMonitor& get_fitness_monitor() const { return fitness_; }
   // For the node's own requests.
   [[nodiscard]] ClientCore& get_client() { return client_; }
+  [[nodiscard]] DiskVoucher& get_disk_voucher() { return disk_voucher_; }
   [[nodiscard]] NodeIdentity& get_identity() { return identity_; }
   [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
   [[nodiscard]] const IdentityPoll& get_identity_poll() const { return *identity_poll_; }
@@ -111,6 +113,7 @@ class Node {
   FitnessMonitor fitness_;
   MapFollower map_follower_;
   NodeIdentity identity_;
+  DiskVoucher disk_voucher_;
   std::optional<IdentityPoll> identity_poll_;
   std::optional<InboundConnections> connections_;
 

@@ -42,8 +42,8 @@ void NodeIdentity::recover_disk_id(DiskId new_disk_id, bool has_lost_state, Stor
     return;
   }
   const std::optional<std::string> stored = store_.read_value(disk_id_store_key);
-  is_disk_id_new_ = !stored || has_lost_state;
-  disk_id_ = is_disk_id_new_ ? new_disk_id : decode_trusted<DiskId>(*stored);
+  start_id_ = new_disk_id;
+  disk_id_ = !stored || has_lost_state ? new_disk_id : decode_trusted<DiskId>(*stored);
   encode_fields(batch.pairs, StorePair{disk_id_store_key, encode_to_string(disk_id_)});
 }
 
@@ -60,8 +60,12 @@ bool NodeIdentity::is_founder_of(const ClusterMap& map) const {
 }
 
 IdentityReport NodeIdentity::make_report() const {
-  return {get_cluster_id(), disk_id_, hash_placement(replicas_.get_initial_placement()),
-          replicas_.get_map().legacy_nodes, current_cluster_version};
+  return {get_cluster_id(),
+          disk_id_,
+          hash_placement(replicas_.get_initial_placement()),
+          replicas_.get_map().legacy_nodes,
+          current_cluster_version,
+          start_id_};
 }
 
 void NodeIdentity::join_cluster(ClusterMap map) {
@@ -70,8 +74,9 @@ void NodeIdentity::join_cluster(ClusterMap map) {
   }
   Trust trust = Trust::Excluded;
   if (is_founder_of(map)) {
-    // After a restart, the disk may be a copy from before it first joined.
-    trust = is_disk_id_new_ ? Trust::Verified : Trust::Unverified;
+    // After a restart since the creation, the disk may be a copy from before it first joined.
+    trust =
+        absl::c_linear_search(map.founding_disks, start_id_) ? Trust::Verified : Trust::Unverified;
   }
   joining_map_ = std::move(map);
   awaited_batch_ = 0;
@@ -148,7 +153,7 @@ void NodeIdentity::run_pending_work() {
   store_.write_batch(std::move(batch), [this, map = *joining_map_]() mutable {
     COVER_BRANCH("N2_cluster_joined");
     spdlog::info("node {} now belongs to {}", node_id_, describe_cluster(map.cluster_id));
-    disk_id_ = DiskId::None;
+    disk_id_ = start_id_ = DiskId::None;
     joining_map_.reset();
     map_follower_.follow_map(std::move(map));
   });

@@ -57,7 +57,7 @@ class NodeIdentity {
   ReplicaSet& replicas_;
   MapFollower& map_follower_;
   DiskId disk_id_ = DiskId::None;
-  bool is_disk_id_new_ = false;               // This process drew it.
+  DiskId start_id_ = DiskId::None;            // This process drew it.
   std::optional<ClusterMap> joining_map_;     // Changes the node's cluster id once it is durable.
   std::optional<BatchNumber> awaited_batch_;  // The WAL batch after which joining_map_ is stored.
 };

@@ -16,6 +16,16 @@ TermLeaders list_recent_leaders(const RaftState& replica) {
   return leaders;
 }
 
+std::string_view get_advice(const RaftState& replica) {
+  if (replica.get_leader_node() != NodeId::None ||
+      (replica.get_trust() != Trust::Unverified &&
+       !replica.get_hard_state().is_exclusion_revocable)) {
+    return {};
+  }
+  return "has restarted on a disk that may be an old copy; if no other voter can verify it, see "
+         "`tandemkv status` and `tandemkv shard vouch`";
+}
+
 }  // namespace
 
 void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard) const {
@@ -39,7 +49,8 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .view = view.position,
              .client_floor = client_floor,
              .leaderless_ms = leaderless_ms,
-             .recent_leaders = list_recent_leaders(replica)},
+             .recent_leaders = list_recent_leaders(replica),
+             .advice = get_advice(replica)},
             view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
 }
 

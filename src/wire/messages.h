@@ -176,6 +176,7 @@ struct ShardInfo {
   std::uint32_t sender_feature_level = min_cluster_version;
   ClusterVersion cluster_version = min_cluster_version;  // Of the sender's map.
   TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
+  std::string_view advice;     // What an operator may have to do before the shard serves, or empty.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
@@ -183,6 +184,7 @@ struct ShardInfo {
           self.leaderless_ms, self.feature_level, self.sender_feature_level);
     visit.visit_added(self.cluster_version);
     visit.visit_added(self.recent_leaders);
+    visit.visit_added(self.advice);
   }
 };
 

@@ -37,6 +37,15 @@ class ManualCluster(Cluster):
                 config.write(f"[[nodes]]\nid = {node_id}\nfounder = {json.dumps(is_founder)}\n"
                              f'address = "127.0.0.1:{self.base_port + node_id - 1}"\n')
 
+    def add_setting(self, assignment):
+        self.config_path.write_text(
+            self.config_path.read_text().replace("[settings]\n", f"[settings]\n{assignment}\n"))
+
+    def vouch_for_disks(self):
+        """Does what an operator must after a reboot of sole replicas."""
+        wait_until(lambda: self.try_command(
+            "shard", "vouch", "--all", "--disk-is-current", "--former-machine-is-reset")[0] == 0)
+
     def remove_cluster_id(self):
         """Makes the configuration equal to a copy from before `cluster create`."""
         self.config_path.write_text(re.sub("cluster_id = .*\n", "", self.config_path.read_text()))

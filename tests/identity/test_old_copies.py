@@ -14,6 +14,8 @@ def test_drained_nodes_do_not_serve_from_copies(replica_count):
     founders = range(1, replica_count + 1)
     successors = range(replica_count + 1, 2 * replica_count + 1)
     with prepare_cluster(replica_count, replica_count) as cluster:
+        if replica_count == 1:
+            cluster.add_setting("trust_disks_after_reboot = true")
         cluster.declare_nodes(*successors)
         cluster.create_cluster(*founders, *successors)
         for key in KEYS:
@@ -64,5 +66,6 @@ def test_sole_replica_refuses_a_damaged_wal_until_it_is_put_back(damage):
         assert "the WAL is corrupt" in cluster.processes[1].communicate(timeout=30)[0]
         segment.write_bytes(contents)
         cluster.spawn_nodes(1)
+        cluster.vouch_for_disks()
         cluster.wait_until_healthy()
         assert cluster.run_client_command("get", "last", "coins") == "150\n"

@@ -147,6 +147,7 @@ def test_partitions_and_value_files_of_0_2_0_survive_interrupted_merges():
         assert "cannot open the record store" in cluster.get_error(
             "server", "--node-id", 1, "--data-directory", cluster.get_data_directory(1))
         moved_path.rename(value_path)
+        cluster.add_setting("trust_disks_after_reboot = true")  # The archive has no marker.
 
         for delay_seconds in (0, 0.1, 0.5):
             cluster.spawn_nodes(1)

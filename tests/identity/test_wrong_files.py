@@ -262,6 +262,7 @@ def test_sole_replica_refuses_wal_without_its_end(is_planned_stop):
 
         exchange_paths(directory / "wal", cluster.directory / "wal")
         cluster.spawn_nodes(1)
+        cluster.vouch_for_disks()
         expect_coins(cluster, 150)
 
 

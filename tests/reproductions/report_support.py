@@ -280,6 +280,11 @@ class FaultCluster:
         """Has the effect of a reboot on a stopped node."""
         shutil.rmtree(self.get_runtime_directory(node_id))
 
+    def vouch_for_disks(self):
+        """Does what an operator must after a reboot of sole replicas."""
+        arguments = ["shard", "vouch", "--all", "--disk-is-current", "--former-machine-is-reset"]
+        assert wait_until(lambda: self.run_command(*arguments).returncode == 0, 60)
+
     def run_command(self, *arguments, process_name="command", timeout_seconds=60):
         return subprocess.run(
             [BINARY, *map(str, arguments)],

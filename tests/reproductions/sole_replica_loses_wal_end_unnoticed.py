@@ -1,5 +1,4 @@
-"""With replica_count = 1, a node with a damaged WAL refuses to start. A documented limit admits
-that an old disk or a lost WAL end can go unnoticed after a reboot.
+"""With replica_count = 1, an old disk or a lost WAL end goes unnoticed after a reboot.
 
 Steps, with 1 node and default settings:
 1. Write coins=1, and then 3 MB and coins=100, all strongly. Stop the node cleanly with SIGTERM.
@@ -9,7 +8,7 @@ later ones. old_disk: put back a copy of the directory from before coins=100.
 3. Start the node. A new client, and the session that wrote coins=100, read it strongly.
 
 Expected: 100, a refusal to start, or an error. Got: 1 in all three cases.
---control applies no fault.
+--control applies no fault, and vouches for the disk.
 """
 
 import os
@@ -53,6 +52,8 @@ def run_case(fault):
             shutil.copytree(cluster.directory / "copy", data_directory)
         cluster.clear_runtime_directory(1)
         cluster.start_nodes(1)
+        if fault == "none":
+            cluster.vouch_for_disks()
         wait_until(lambda: cluster.nodes[1].poll() is not None or cluster.is_healthy(), 10)
         outcomes = [
             try_request(Client(cluster.config), Request(timeout=3).get_field("player", "coins"))

@@ -91,6 +91,7 @@ def check_record_survives_reboot(ttl_seconds, clock_offset_seconds):
         cluster.clear_runtime_directory(1)
         cluster.set_faults(1, clock_offset_seconds=0 if IS_CONTROL else clock_offset_seconds)
         cluster.start_nodes(1)
+        cluster.vouch_for_disks()
         assert wait_until(lambda: "1 of 1 available" in cluster.run_command("status").stdout, 60)
         first_owner = read_owner(5)
         cluster.set_faults(1)

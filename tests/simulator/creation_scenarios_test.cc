@@ -200,6 +200,7 @@ TEST_F(CreationScenario, DoesNotVerifyCopyOfFoundingDiskFromBeforeCreation) {
 
 TEST_F(CreationScenario, KeepsSoleReplicaWhenItsWipedFounderReturnsDuringPartition) {
   options_.replica_count = 1;
+  options_.settings.trust_disks_after_reboot = true;  // Or else V2 alone would stop it.
   options_.spare_node_count = 1;
   start_cluster();
   write_value("owner", "player:42");

@@ -116,6 +116,7 @@ TEST_F(FormerReplicaScenario, DeposedLeaderCommitsNothingWithOldDiskAndEmptiedFo
 
 TEST_F(FormerReplicaScenario, OldCopyOfFormerVoterDoesNotLeadMovingShard) {
   options_.replica_count = 1;
+  options_.settings.trust_disks_after_reboot = true;  // Or else V2 alone would stop it.
   start_cluster();
   write_value("owner", "old");
   const auto old_disk = get_node(1).get_storage().copy_disk();

@@ -114,6 +114,7 @@ TEST_F(IdentityScenario, KeepsWipedNodeEmptyBesideForeignMajority) {
 
 TEST_F(IdentityScenario, ServesNoNewClientFromForeignSoleReplica) {
   options_.replica_count = 1;
+  options_.settings.trust_disks_after_reboot = true;
   options_.extra_founder_count = 2;
   start_cluster();
   write_value("owner", "player:42");

@@ -18,6 +18,12 @@ class WrongFilesScenario : public ScenarioTest {
 
   SimulatedNode& get_node(std::uint32_t id) { return cluster_->get_node(NodeId{id}); }
 
+  // No vouch is then needed, so only the check under test keeps the replica from serving.
+  void use_trusted_sole_replica() {
+    options_.replica_count = 1;
+    options_.settings.trust_disks_after_reboot = true;
+  }
+
   // Leaves all nodes stopped. Their current disks have a write that their old ones lack.
   void prepare_disks(Failure failure) {
     start_cluster();
@@ -167,7 +173,7 @@ TEST_F(WrongFilesScenario, StoreOfInterruptedFirstStartRefusesOtherWal) {
 }
 
 TEST_F(WrongFilesScenario, SoleReplicaRefusesWalWithoutAnyAcknowledgedWrite) {
-  options_.replica_count = 1;
+  use_trusted_sole_replica();
   options_.settings.checkpoint_interval = 1h;
   start_cluster();
   SimulatedNode& node = get_node(1);
@@ -186,7 +192,7 @@ TEST_F(WrongFilesScenario, SoleReplicaRefusesWalWithoutAnyAcknowledgedWrite) {
 }
 
 TEST_F(WrongFilesScenario, OtherNodeNoticesOldDiskOfSoleReplica) {
-  options_.replica_count = 1;
+  use_trusted_sole_replica();
   options_.extra_founder_count = 1;
   start_cluster();
   SimulatedNode& node = wait_for_leader();
@@ -216,7 +222,7 @@ TEST_F(WrongFilesScenario, OtherNodeNoticesOldDiskOfSoleReplica) {
 }
 
 TEST_F(WrongFilesScenario, SoleReplicaServesOnlyFromItsCurrentDisk) {
-  options_.replica_count = 1;
+  use_trusted_sole_replica();
   prepare_disks(Failure::ProcessCrash);
   SimulatedNode& node = get_node(1);
   node.get_storage().restore_disk(old_disks_.at(node.get_id()));
@@ -232,7 +238,7 @@ TEST_F(WrongFilesScenario, SoleReplicaServesOnlyFromItsCurrentDisk) {
 }
 
 TEST_F(WrongFilesScenario, SoleReplicaRefusesWalThatEndsBeforeItsStoredEnd) {
-  options_.replica_count = 1;
+  use_trusted_sole_replica();
   options_.settings.checkpoint_interval = 1h;
   start_cluster();
   SimulatedNode& node = get_node(1);

@@ -23,7 +23,7 @@ Other nodes can. A sole replica's heartbeats carry the end of its WAL, and befor
 That delays a start by one round of lookups, at most twice `failure_timeout`. The end first went into `IdentityReply`, whose map ends with optional fields and so misread it; it has a message of its own.
 The test is `WrongFilesScenario.OtherNodeNoticesOldDiskOfSoleReplica`.
 
-**Still open, and no fix is possible.** The old copy goes unnoticed in a cluster of one node, if its peers have restarted too or do not answer, or if it is younger than the last heartbeat. Take two executions:
+**A wrong proof that no fix is possible.** The old copy went unnoticed in a cluster of one node, if its peers have restarted too or do not answer, or if it is younger than the last heartbeat. Take two executions:
 
 - A: the node stops with disk D, and the machine reboots. A strong read must return the value in D, without an operator.
 - B: D is copied at that stop. The node starts, acknowledges a strong write, and stops. D is put back, and the machine reboots. The read must not return the value in D.
@@ -31,3 +31,16 @@ The test is `WrongFilesScenario.OtherNodeNoticesOldDiskOfSoleReplica`.
 Give both the same total downtime. At the last start, the disk, the empty runtime directory and the clocks are equal, and no peer that answers has heard of the write. So the node does the same in both, which is wrong in one.
 A reboot keeps nothing but the disk, and file system metadata such as inode numbers and change times returns with a snapshot of the volume. Only a second store that each write and each start wait for separates A from B, and that is a second replica.
 `sole_replica_loses_wal_end_unnoticed.py` shows it as `old_disk`.
+
+**Fix: refuse in both (V2).** The proof assumed that A must be served without an operator, which no promise says. "All voters" is now a quorum only if there are several, so a sole replica stays unverified until `shard vouch`.
+The client's error names that command, through `ShardInfo::advice`. The other nodes' check stays, since it is the only one of a false vouch.
+
+| Who would otherwise need the command | What they get |
+|---|---|
+| A local cluster | `cluster start` vouches, and says so. It skips replicas that a peer or the map contradicts |
+| An operator whose disks are never restored | `trust_disks_after_reboot`, for any replica count |
+| A founder that was restarted before `cluster create` | It started unverified, which had been harmless. The creation now also lists an id that the running process drew, so only a restart after the command counts |
+
+**Rejected for the setting.** Keeping the boot id across a reboot, or verifying at the start. One rebooted node beside a healthy majority would then count before a leader had checked the end of its WAL. It verifies itself only after four failure timeouts without a leader.
+
+**Tests.** `VouchScenario`, with the mutations `V2_trust_sole_voter` and `V7_setting_preempts_leader`, and `tests/identity/test_reboot.py`.

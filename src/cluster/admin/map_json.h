@@ -36,6 +36,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterMap, version, nodes, plac
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapChange, kind, node, shard, new_node, members,
                                    allows_reduced_tolerance, cluster_id, assignments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IdentityReport, cluster_id, disk_id, placement_hash,
-                                                legacy_nodes, max_cluster_version)
+                                                legacy_nodes, max_cluster_version, start_id)
 
 }  // namespace tandemkv

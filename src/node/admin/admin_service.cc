@@ -86,42 +86,26 @@ void transfer_leadership(Node& node, const Json& arguments, const AdminResponder
   }
 }
 
-// An excluded replica is known to have lost state, so no declaration can make it current (V3).
-// The exception is one whose WAL has only ended before the marker, which another copy can cause.
 void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& responder) {
   if (arguments.value("boot_id", node.get_boot_id()) != node.get_boot_id()) {
     responder.send_error({ErrorCode::Conflict, "has restarted since the command checked its disk"});
     return;
   }
-  std::vector<Replica*> replicas;
-  std::size_t excluded_count = 0;
-  for (Replica* replica : node.get_replicas()) {
-    const ShardId shard = replica->get_shard();
-    if (replica->get_raft_state().is_inactive() || arguments.value("shard", shard) != shard) {
-      continue;
-    }
-    const RaftState& state = replica->get_raft_state();
-    if (state.get_trust() != Trust::Unverified && !state.get_hard_state().is_exclusion_revocable) {
-      excluded_count += state.get_trust() == Trust::Excluded ? 1 : 0;
-    } else if (state.has_former_machine() && !arguments.value("is_former_machine_reset", false)) {
-      // V10. With the voters that are down, that machine would be a second verified majority.
-      responder.send_error(
-          {ErrorCode::InvalidArgument,
-           "may have been verified on another machine or with another runtime directory, where it "
-           "could start again and serve old values; start the missing voters, or else pass "
-           "--former-machine-is-reset once any such machine has rebooted or lost the node's "
-           "marker"});
-      return;
-    } else {
-      replicas.push_back(replica);
-    }
+  const Result<VouchCounts> counts = node.get_disk_voucher().vouch_for_replicas(
+      {.shard = arguments.contains("shard") ? std::optional(arguments["shard"].get<ShardId>())
+                                            : std::nullopt,
+       .is_former_machine_reset = arguments.value("is_former_machine_reset", false),
+       .is_unchecked = arguments.value("is_unchecked", false)});
+  if (!counts.is_ok()) {
+    responder.send_error(counts.get_status());
+    return;
   }
-  for (Replica* replica : replicas) {
-    replica->get_raft().vouch_for_disk();
+  if (counts->vouched_count > 0) {
+    spdlog::warn("an operator vouched for {} replicas of node {}", counts->vouched_count,
+                 node.get_id());
   }
-  const std::size_t vouched_count = replicas.size();
-  spdlog::warn("an operator vouched for {} replicas of node {}", vouched_count, node.get_id());
-  responder.send_json({{"vouched_count", vouched_count}, {"excluded_count", excluded_count}});
+  responder.send_json(
+      {{"vouched_count", counts->vouched_count}, {"excluded_count", counts->excluded_count}});
 }
 
 std::string describe_request(const Transport& transport, ConnectionId connection,

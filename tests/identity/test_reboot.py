@@ -1,0 +1,64 @@
+"""After a reboot, a node serves only what it can know, and names the command that it waits for."""
+
+import shutil
+
+from cluster_fixtures import run_cluster
+from manual_cluster import prepare_cluster, wait_until
+
+VOUCH_COMMAND = ("shard", "vouch", "--all", "--disk-is-current")
+
+
+def reboot_nodes(cluster, *started_ids):
+    cluster.kill_nodes(*cluster.processes)
+    cluster.clear_markers()
+    cluster.spawn_nodes(*started_ids)
+
+
+def test_sole_replica_serves_no_old_copy_until_an_operator_vouches():
+    with prepare_cluster(1, 1) as cluster:
+        cluster.create_cluster(1)
+        cluster.run_client_command("set", "sword", "owner", "ada")
+        cluster.kill_nodes(1)
+        copy = shutil.copytree(cluster.get_data_directory(1), cluster.directory / "copy")
+        cluster.spawn_nodes(1)
+        cluster.run_client_command("set", "sword", "owner", "bob", "--timeout-ms=60000")
+        volume = cluster.detach_volume(1)
+        copy.rename(cluster.get_data_directory(1))
+        reboot_nodes(cluster, 1)
+
+        for consistency in ("strong", "causal"):
+            assert "`tandemkv shard vouch`" in cluster.get_error(
+                "get", "sword", "owner", "--consistency", consistency)
+        assert " ".join(VOUCH_COMMAND) in cluster.run_client_command("status")
+
+        cluster.wipe_nodes(1)
+        volume.rename(cluster.get_data_directory(1))
+        reboot_nodes(cluster, 1)
+        wait_until(lambda: cluster.get_status()["metadata_shard"]["vouchable_nodes"])
+        cluster.run_client_command(*VOUCH_COMMAND, "--former-machine-is-reset")
+        assert cluster.run_client_command("get", "sword", "owner", "--timeout-ms=60000") == "bob\n"
+
+
+def test_setting_restores_service_without_the_missing_machine():
+    with prepare_cluster() as cluster:
+        cluster.add_setting("trust_disks_after_reboot = true")
+        cluster.create_cluster(1, 2, 3)
+        cluster.run_client_command("set", "sword", "owner", "ada")
+        reboot_nodes(cluster, 2, 3)
+
+        wait_until(lambda: "4 of 4 available" in cluster.run_client_command("status"))
+        assert cluster.run_client_command("get", "sword", "owner", "--timeout-ms=60000") == "ada\n"
+
+
+def test_local_start_does_the_steps_of_an_operator_and_says_so():
+    with run_cluster("--nodes=1", "--shards=2") as cluster:
+        cluster.run_client_command("set", "sword", "owner", "ada")
+        for is_rebooted in (False, True):
+            cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
+            for path in cluster.runtime_directory.iterdir() if is_rebooted else ():
+                path.unlink()
+            output = cluster.run_tandemkv("cluster", "start", "--data-directory", cluster.directory)
+
+            assert ("Vouched for 3 sole replicas" in output) == is_rebooted
+            assert cluster.run_client_command("get", "sword", "owner") == "ada\n"
+        assert "\n# trust_disks_after_reboot = false" in cluster.config_path.read_text()
