@@ -8,7 +8,6 @@
 #include <thread>
 #include <utility>
 
-#include "common/files.h"
 #include "common/keys.h"
 #include "common/metric_list.h"
 #include "net/tls_context.h"
@@ -24,16 +23,11 @@ constexpr Duration read_warning_delay = std::chrono::seconds(10);
 constexpr std::chrono::days expiry_warning_period{30};
 
 // Unlike a modification time or inotify, the contents show every way of replacing the files.
-std::uint64_t hash_files(const std::filesystem::path& directory) {
-  std::string contents;
-  for (const char* name : {"ca.crt", "tls.crt", "tls.key"}) {
-    const Result<std::string> text = read_file(directory / name, mebibyte);
-    contents += text.is_ok() ? *text : text.get_status().message;
-  }
-  return hash_bytes(contents);
+std::uint64_t hash_files(const CredentialFiles& files) {
+  return hash_bytes(files.status.message + files.authorities + files.certificates + files.key);
 }
 
-bool has_returned(const std::future<std::uint64_t>& read) {
+bool has_returned(const std::future<std::shared_ptr<const CredentialFiles>>& read) {
   return read.wait_for(Duration::zero()) == std::future_status::ready;
 }
 
@@ -50,8 +44,9 @@ Result<std::shared_ptr<Credentials>> Credentials::open_directory(
   std::error_code ignored_error;
   std::shared_ptr<Credentials> credentials(new Credentials(
       std::filesystem::current_path(ignored_error) / directory, std::move(warning_handler)));
-  credentials->loaded_hash_ = hash_files(credentials->directory_);
-  const auto context = TlsContext::load_directory(directory);
+  const CredentialFiles files = CredentialFiles::read_directory(directory);
+  credentials->loaded_hash_ = hash_files(files);
+  const auto context = TlsContext::load_files(files);
   if (!context.is_ok()) {
     return context.get_status();
   }
@@ -60,11 +55,13 @@ Result<std::shared_ptr<Credentials>> Credentials::open_directory(
 }
 
 void Credentials::start_read() {
-  std::packaged_task task([directory = directory_] { return hash_files(directory); });
-  std::future<std::uint64_t> hash = task.get_future();
+  std::packaged_task task([directory = directory_] {
+    return std::make_shared<const CredentialFiles>(CredentialFiles::read_directory(directory));
+  });
+  FileRead read = task.get_future();
   try {
     std::thread(std::move(task)).detach();
-    pending_hash_ = std::move(hash);
+    pending_read_ = std::move(read);
   } catch (const std::system_error& error) {
     reload_error_ = make_error(ErrorCode::IoError, "cannot start a thread: {}", error.what());
     report_new_warning();
@@ -72,7 +69,7 @@ void Credentials::start_read() {
 }
 
 void Credentials::restart_read() {
-  hung_reads_.push_back(std::move(pending_hash_));
+  hung_reads_.push_back(std::move(pending_read_));
   start_read();
 }
 
@@ -94,12 +91,12 @@ Instant Credentials::poll_files(Instant now) {
     return next_poll_time_;
   }
   std::erase_if(hung_reads_, has_returned);
-  if (!pending_hash_.valid()) {
+  if (!pending_read_.valid()) {
     start_read();
     read_start_time_ = now;
     return next_poll_time_ = now + settle_delay;
   }
-  if (!has_returned(pending_hash_)) {
+  if (!has_returned(pending_read_)) {
     if (now - read_start_time_ >= read_warning_delay) {
       reload_error_ = {ErrorCode::IoError, "a read of the files hangs"};
     }
@@ -110,11 +107,12 @@ Instant Credentials::poll_files(Instant now) {
     report_new_warning();
     return next_poll_time_ = now + settle_delay;
   }
-  const std::uint64_t previous_hash = std::exchange(polled_hash_, pending_hash_.get());
-  if (polled_hash_ == loaded_hash_) {
+  const std::shared_ptr<const CredentialFiles> files = pending_read_.get();
+  const std::uint64_t previous_hash = std::exchange(polled_hash_, hash_files(*files));
+  if (polled_hash_ == loaded_hash_ && !is_reload_requested_) {
     reload_error_ = {};
-  } else if (polled_hash_ == previous_hash) {
-    reload_files();
+  } else if (polled_hash_ == previous_hash || is_reload_requested_) {
+    load_files(*files);
   } else {
     next_poll_time_ = now + settle_delay;
   }
@@ -124,20 +122,25 @@ Instant Credentials::poll_files(Instant now) {
 
 void Credentials::reload_files() {
   const std::lock_guard lock(mutex_);
-  if (pending_hash_.valid() && pending_hash_.wait_for(settle_delay) != std::future_status::ready) {
+  is_reload_requested_ = true;
+  pending_read_ = {};  // It may be of the previous files.
+  start_read();  // Unlike restart_read, it does not double the interval of the automatic reads.
+  if (pending_read_.valid() && pending_read_.wait_for(settle_delay) == std::future_status::ready) {
+    load_files(*pending_read_.get());
+  } else {
     warning_handler_(
-        fmt::format("cannot reload the credentials in {}: a read of them has not returned",
+        fmt::format("cannot reload the credentials in {} yet: a read of them has not returned",
                     directory_.native()));
-    start_read();  // Unlike restart_read, it does not double the interval of the automatic reads.
-    return;
   }
-  pending_hash_ = {};  // It may be of the previous files.
-  const std::uint64_t hash = hash_files(directory_);
-  const auto context = TlsContext::load_directory(directory_);
+}
+
+void Credentials::load_files(const CredentialFiles& files) {
+  is_reload_requested_ = false;
+  const auto context = TlsContext::load_files(files);
   reload_error_ = context.is_ok() ? (*context)->check_replacement(*context_) : context.get_status();
   if (reload_error_.is_ok()) {
     context_ = *context;
-    loaded_hash_ = hash;
+    loaded_hash_ = hash_files(files);
     ++reload_count_;
     warning_handler_(
         fmt::format("reloaded the credentials in {}: {}", directory_.native(),

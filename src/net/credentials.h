@@ -19,6 +19,7 @@ namespace tandemkv {
 
 class MetricList;
 class TlsContext;
+struct CredentialFiles;
 
 struct CredentialStatus {
   // Unix time in seconds at which the certificate in use, or its authority, expires.
@@ -37,8 +38,8 @@ class Credentials {
 
   // Reloads and warns if that is due. Returns the latest time for the next call.
   Instant poll_files(Instant now);
-  // Reloads the files even if they have not changed, unless a read of them hangs. It then starts
-  // another read, whose result a poll takes.
+  // Reloads the files even if they have not changed, and waits at most 100 ms for their read. A
+  // poll takes a later result.
   void reload_files();
   // remote describes the other side of an inbound connection that failed to authenticate.
   void record_rejection(Instant now, std::string_view remote, const Status& reason);
@@ -48,13 +49,16 @@ class Credentials {
   void add_metrics(MetricList& list) const;
 
  private:
+  using FileRead = std::future<std::shared_ptr<const CredentialFiles>>;
+
   Credentials(std::filesystem::path directory, WarningHandler warning_handler);
 
-  // Starts a thread that computes pending_hash_, so that a hung file system blocks no event loop.
+  // Starts a thread that completes pending_read_, so that a hung file system blocks no event loop.
   void start_read();
-  // Moves pending_hash_ to hung_reads_ first.
+  // Moves pending_read_ to hung_reads_ first.
   void restart_read();
   [[nodiscard]] bool is_read_overdue(Instant now) const;
+  void load_files(const CredentialFiles& files);
   void report_new_warning();
 
   const std::filesystem::path directory_;
@@ -62,12 +66,13 @@ class Credentials {
   // Guards the rest. Recursive, because the warning handler may read the metrics.
   mutable std::recursive_mutex mutex_;
   std::shared_ptr<const TlsContext> context_;
-  std::uint64_t loaded_hash_ = 0;            // Of the files that context_ is from.
-  std::uint64_t polled_hash_ = 0;            // Of the files at the last poll.
-  std::future<std::uint64_t> pending_hash_;  // Valid during a poll.
+  std::uint64_t loaded_hash_ = 0;     // Of the files that context_ is from.
+  std::uint64_t polled_hash_ = 0;     // Of the files at the last poll.
+  FileRead pending_read_;             // Valid during a poll.
+  bool is_reload_requested_ = false;  // The next result is loaded even if it is unchanged.
   // Reads that became overdue, and hang. The files may have been replaced, so each may never
   // return.
-  std::vector<std::future<std::uint64_t>> hung_reads_;
+  std::vector<FileRead> hung_reads_;
   Instant read_start_time_;
   Instant next_poll_time_;
   Status reload_error_;

@@ -1,5 +1,6 @@
 #include "net/tls_context.h"
 
+#include <openssl/pem.h>
 #include <openssl/x509v3.h>
 #include <unistd.h>
 
@@ -7,6 +8,8 @@
 #include <array>
 #include <ctime>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "common/check.h"
 #include "common/config.h"
@@ -62,6 +65,51 @@ int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* 
   return -1;
 }
 
+using CertificatePointer = OpensslPointer<X509, X509_free>;
+
+OpensslPointer<BIO, BIO_free> open_text(std::string_view text) {
+  return OpensslPointer<BIO, BIO_free>(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+// Returns none if text has a malformed one.
+std::vector<CertificatePointer> parse_certificates(std::string_view text) {
+  const auto input = open_text(text);
+  std::vector<CertificatePointer> certificates;
+  ERR_clear_error();
+  while (X509* certificate =
+             PEM_read_bio_X509_AUX(input.get(), nullptr, refuse_passphrase, nullptr)) {
+    certificates.emplace_back(certificate);
+  }
+  if (certificates.empty() || ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) {
+    return {};
+  }
+  ERR_clear_error();  // It only marks the end of text.
+  return certificates;
+}
+
+bool add_authorities(SSL_CTX* handle, std::string_view text) {
+  const std::vector<CertificatePointer> authorities = parse_certificates(text);
+  return !authorities.empty() && std::ranges::all_of(authorities, [&](const auto& authority) {
+    return X509_STORE_add_cert(SSL_CTX_get_cert_store(handle), authority.get()) == 1;
+  });
+}
+
+bool use_certificates(SSL_CTX* handle, std::string_view text) {
+  const std::vector<CertificatePointer> chain = parse_certificates(text);
+  return !chain.empty() && SSL_CTX_use_certificate(handle, chain.front().get()) == 1 &&
+         std::all_of(chain.begin() + 1, chain.end(), [&](const auto& intermediate) {
+           return SSL_CTX_add1_chain_cert(handle, intermediate.get()) == 1;
+         });
+}
+
+// OpenSSL's default prompts on the terminal or standard input, which would block the event loop.
+bool use_key(SSL_CTX* handle, std::string_view text) {
+  const OpensslPointer<EVP_PKEY, EVP_PKEY_free> key(
+      PEM_read_bio_PrivateKey(open_text(text).get(), nullptr, refuse_passphrase, nullptr));
+  return key && SSL_CTX_use_PrivateKey(handle, key.get()) == 1 &&
+         SSL_CTX_check_private_key(handle) == 1;
+}
+
 }  // namespace
 
 Rights get_certificate_rights(const X509* certificate) {
@@ -83,16 +131,29 @@ std::string describe_certificate(const X509* certificate) {
       fmt::join(std::span(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial)), ""));
 }
 
-Result<std::shared_ptr<const TlsContext>> TlsContext::load_directory(
-    const std::filesystem::path& directory) {
-  const std::filesystem::path authority_path = directory / "ca.crt";
-  const std::filesystem::path certificate_path = directory / "tls.crt";
-  const std::filesystem::path key_path = directory / "tls.key";
-  for (const auto& path : {authority_path, certificate_path, key_path}) {
-    if (::access(path.c_str(), R_OK) != 0) {
-      return Status{ErrorCode::Unauthorized, make_file_error("cannot read", path).message};
+CredentialFiles CredentialFiles::read_directory(const std::filesystem::path& directory) {
+  CredentialFiles files{directory};
+  for (const auto& [name, contents] :
+       {std::pair{"ca.crt", &files.authorities}, std::pair{"tls.crt", &files.certificates},
+        std::pair{"tls.key", &files.key}}) {
+    const std::filesystem::path path = directory / name;
+    Result<std::string> text = ::access(path.c_str(), R_OK) == 0
+                                   ? read_file(path, mebibyte)
+                                   : Result<std::string>(make_file_error("cannot read", path));
+    if (!text.is_ok()) {
+      files.status = {ErrorCode::Unauthorized, text.get_status().message};
+      break;
     }
+    *contents = std::move(*text);
   }
+  return files;
+}
+
+Result<std::shared_ptr<const TlsContext>> TlsContext::load_files(const CredentialFiles& files) {
+  if (!files.status.is_ok()) {
+    return files.status;
+  }
+  const std::filesystem::path certificate_path = files.directory / "tls.crt";
   const auto make_load_error = [](const std::filesystem::path& path) {
     const bool needs_passphrase =
         ERR_GET_REASON(ERR_peek_error()) == PEM_R_PROBLEMS_GETTING_PASSWORD &&
@@ -105,17 +166,14 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::load_directory(
   auto context = std::make_shared<TlsContext>();
   context->handle_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* handle = context->handle_.get();
-  if (handle == nullptr || SSL_CTX_load_verify_file(handle, authority_path.c_str()) != 1) {
-    return make_load_error(authority_path);
+  if (handle == nullptr || !add_authorities(handle, files.authorities)) {
+    return make_load_error(files.directory / "ca.crt");
   }
-  // OpenSSL's default prompts on the terminal or standard input, which would block the event loop.
-  SSL_CTX_set_default_passwd_cb(handle, refuse_passphrase);
-  if (SSL_CTX_use_certificate_chain_file(handle, certificate_path.c_str()) != 1) {
+  if (!use_certificates(handle, files.certificates)) {
     return make_load_error(certificate_path);
   }
-  if (SSL_CTX_use_PrivateKey_file(handle, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(handle) != 1) {
-    return make_load_error(key_path);
+  if (!use_key(handle, files.key)) {
+    return make_load_error(files.directory / "tls.key");
   }
   if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(handle))) < 0) {
     return make_error(ErrorCode::Unauthorized, "{} has expired", certificate_path.native());

@@ -17,11 +17,23 @@ Rights get_certificate_rights(const X509* certificate);
 // Returns the name, role and serial number as one line of printable text.
 std::string describe_certificate(const X509* certificate);
 
+// The contents of one role's directory.
+struct CredentialFiles {
+  // Blocks for as long as the file system does.
+  static CredentialFiles read_directory(const std::filesystem::path& directory);
+
+  std::filesystem::path directory;
+  Status status;  // Of the first file that could not be read.
+  std::string authorities;
+  std::string certificates;  // Its own, and then the intermediates.
+  std::string key;
+};
+
 // A loaded certificate, key and list of authorities. Immutable, so threads may share it.
 class TlsContext {
  public:
-  static Result<std::shared_ptr<const TlsContext>> load_directory(
-      const std::filesystem::path& directory);
+  // Reads no file, so an event loop may call it.
+  static Result<std::shared_ptr<const TlsContext>> load_files(const CredentialFiles& files);
 
   [[nodiscard]] SSL_CTX* get_handle() const { return handle_.get(); }
   // See CredentialStatus::expiry_time.

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <thread>
 
 #include "common/files.h"
@@ -51,10 +52,24 @@ class CredentialReloadTest : public testing::Test {
     if (!next_client_certificate.empty()) {
       install_certificate(next_client_certificate, old_root / "client");
     }
-    client.credentials->reload_files();
+    reload_context(*client.credentials);
     install_certificate(new_root / "peer", old_root / "peer");
     trust_authorities("peer", {new_root});
     return connection;
+  }
+
+  // A thread reads the files, and may not finish within reload_files.
+  void reload_until(Credentials& credentials, const std::function<bool()>& predicate) {
+    credentials.reload_files();
+    EXPECT_TRUE(run_until(pair.loop, [&] {
+      credentials.poll_files(pair.loop.get_time());
+      return predicate();
+    }));
+  }
+  void reload_context(Credentials& credentials) {
+    reload_until(credentials, [&, context = credentials.get_context()] {
+      return credentials.get_context() != context;
+    });
   }
 
   bool wait_for_warning(const std::string& text) {
@@ -181,11 +196,30 @@ TEST_F(CredentialReloadTest, GatewayKeepsItsCertificateIfTheRenewalLacksAHostNam
   };
   const Security gateway = load_role(Role::Gateway);
   renew_certificate("first", {"redis.example", "10.0.0.1"});
-  gateway.credentials->reload_files();
+  reload_context(*gateway.credentials);
   EXPECT_EQ(gateway.credentials->get_status().warning, "");
   renew_certificate("second", {"10.0.0.1"});
-  gateway.credentials->reload_files();
+  reload_until(*gateway.credentials,
+               [&] { return !gateway.credentials->get_status().warning.empty(); });
   EXPECT_THAT(gateway.credentials->get_status().warning, HasSubstr("lacks a host name"));
+}
+
+TEST_F(CredentialReloadTest, ReloadReturnsIfItsOwnReadIsTheFirstToHang) {
+  const std::shared_ptr<Credentials> credentials = load_role(Role::Operator).credentials;
+  const auto first_context = credentials->get_context();
+  const fs::path key_path = old_root / "operator" / "tls.key";
+  const std::string key = *read_file(key_path, mebibyte);
+  fs::remove(key_path);
+  ASSERT_EQ(::mkfifo(key_path.c_str(), 0600), 0);
+  credentials->reload_files();
+  EXPECT_THAT(warnings, HasSubstr("a read of them has not returned"));
+
+  // The pipe yields the key only once, so a second read of it would hang.
+  std::ofstream(key_path) << key;
+  EXPECT_TRUE(run_until(pair.loop, [&] {
+    credentials->poll_files(pair.loop.get_time());
+    return credentials->get_context() != first_context;
+  }));
 }
 
 TEST_F(CredentialReloadTest, RefusedReloadsDoNotDelayTheRetryOfAHungRead) {

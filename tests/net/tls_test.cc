@@ -62,7 +62,8 @@ TEST_F(TlsTest, GrantsTheRightsOfTheCertificateRole) {
 TEST_F(TlsTest, ReplacesTheKeyAtItsRecordLimitAlsoDuringACertificateRequest) {
   constexpr std::size_t max_records_per_key = 3;
   constexpr std::size_t record_overhead_bytes = 22;
-  const auto context = *TlsContext::load_directory(own / get_role_name(Role::Peer));
+  const auto context =
+      *TlsContext::load_files(CredentialFiles::read_directory(own / get_role_name(Role::Peer)));
   std::array sessions = {TlsSession(*context, /*is_inbound=*/false, max_records_per_key),
                          TlsSession(*context, /*is_inbound=*/true, max_records_per_key)};
   std::array<ByteBuffer, 2> outputs;
