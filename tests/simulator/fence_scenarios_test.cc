@@ -356,6 +356,18 @@ TEST_F(FenceScenario, WaitsForLeaderThatHasYetToLearnClusterVersion4) {
   EXPECT_GT(get_fence_index(), 0);
 }
 
+TEST_F(FenceScenario, ScanOmitsCounterRecordOfEarlierRelease) {
+  start_writer();
+  const TestSession session = open_unrecorded_session(writer_);
+  Request write;
+  write.increment_field("\xFF\xFFtandemkv:fence:{0}", "command_count", 1)
+      .set_field("user", "f", "1");
+  ASSERT_TRUE(execute_request(session, write.permit_reserved_keys()).is_ok());
+
+  EXPECT_EQ(execute_request(session, Request().scan_keys("", "", 100)).results.at(0).elements,
+            std::vector<std::string>{"user"});
+}
+
 class FenceEpochScenario : public FenceScenario,
                            public testing::WithParamInterface<std::uint32_t> {};
 
