@@ -1,5 +1,7 @@
 #include "shard/maintenance.h"
 
+#include <algorithm>
+#include <chrono>
 #include <map>
 #include <utility>
 
@@ -13,6 +15,16 @@ namespace {
 constexpr std::size_t max_confirmation_id_count = 16 * max_transaction_id_count;
 // Beyond this many clients, idle ones expire sooner.
 constexpr std::size_t max_client_count = 200000;
+
+// The expiry of a client that has just closed raises the floor above other new ids, which must then
+// be replaced. Full tables would refuse those ids altogether. So the retention falls from its usual
+// value at 12/16 of max_bytes to 0 at 15/16, and closed clients never fill the tables (R7).
+Duration get_closed_client_retention(const Settings& settings, std::size_t used_bytes,
+                                     std::size_t max_bytes) {
+  const double usage = static_cast<double>(used_bytes) / static_cast<double>(max_bytes);
+  return std::chrono::duration_cast<Duration>(settings.get_min_client_retention() *
+                                              std::clamp((15 - 16 * usage) / 3, 0.0, 1.0));
+}
 
 // As ClientCore::send_control_request, with an epoch of at least request.epoch.
 void send_control_request(const ShardEnvironment& environment, ClientRequest request,
@@ -97,7 +109,8 @@ void Maintenance::expire_clients() {
   const std::size_t limit = environment_.memory_budget.get_limit(MemoryPool::ClientTables);
   const bool has_many_clients = latest.get_client_count() > max_client_count;
   if (used_bytes >= limit / 4 || has_many_clients) {
-    executor_.expire_closed_clients();
+    executor_.expire_closed_clients(
+        get_closed_client_retention(environment_.settings, used_bytes, limit));
   }
   Duration expiry = environment_.settings.client_expiry;
   if (used_bytes >= limit / 4 * 3 || has_many_clients) {

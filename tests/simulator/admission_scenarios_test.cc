@@ -110,6 +110,24 @@ TEST_F(AdmissionScenario, ForgetsClosedClientsInsteadOfRefusingNewOnes) {
   EXPECT_EQ(*expired_count, 0);
 }
 
+// The tables hold about 100 clients, and all 300 close within the usual retention.
+TEST_F(AdmissionScenario, BurstOfClosedClientsCausesNoRefusal) {
+  options_.settings.client_expiry = 10min;
+  start_cluster();
+  set_pool_limit(MemoryPool::ClientTables, 40 * kibibyte);
+  const Instant start_time = cluster_->get_scheduler().get_time();
+  for (int count = 0; count < 300; ++count) {
+    const TestSession session = open_session();
+    const Reply reply = execute_request(session, make_set(Strong, "x", std::to_string(count)));
+    ASSERT_EQ(reply.status.message, "") << "count=" << count;
+    session.client->close_client_ids();
+    run_for(10ms);
+  }
+
+  EXPECT_LT(cluster_->get_scheduler().get_time() - start_time,
+            options_.settings.get_min_client_retention());
+}
+
 TEST_F(AdmissionScenario, RefusesOnlyNewClientsUntilIdleOnesExpireEarly) {
   options_.settings.client_expiry = 10min;
   start_cluster();

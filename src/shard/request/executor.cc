@@ -75,11 +75,10 @@ void Executor::add_closed_client(const ClientId& client) {
 }
 
 // The floor rises to their ids, and must stay below the new ids that are on their way.
-void Executor::expire_closed_clients() {
+void Executor::expire_closed_clients(Duration retention) {
   constexpr std::size_t max_clients_per_entry = 1024;
   const std::size_t max_count = std::min(closed_clients_.size() / 16 + 1, max_clients_per_entry);
-  const Instant max_close_time =
-      environment_.clock.get_time() - environment_.settings.get_min_client_retention();
+  const Instant max_close_time = environment_.clock.get_time() - retention;
   ClientExpiryDetail detail;
   while (detail.closed_clients.size() < max_count && !closed_clients_.empty() &&
          closed_clients_.front().first <= max_close_time) {

@@ -98,8 +98,8 @@ class Executor {
   void append_entry(const Entry& entry);
   // R7: the client has closed. Only this leader knows that, so a failover leaves it to expire.
   void add_closed_client(const ClientId& client);
-  // Appends an entry that expires the oldest of them, if they have had their retention.
-  void expire_closed_clients();
+  // Appends an entry that expires the oldest of them, if they closed at least retention ago.
+  void expire_closed_clients(Duration retention);
   // Call after the committed entries have been applied, and before the log is trimmed.
   void release_entries();
 
