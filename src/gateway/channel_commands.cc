@@ -73,7 +73,12 @@ template <TopicKind kind>
 void translate_subscribe(Command& command) {
   MemoryBudget& budget = command.environment.memory_budget;
   Words topics = parse_topics(command, kind);
-  if (budget.is_full(MemoryPool::Connections)) {
+  std::size_t byte_count = 0;
+  for (const std::string& topic : topics) {
+    byte_count += get_topic_bytes(topic);
+  }
+  if (budget.get_used_bytes(MemoryPool::Connections) + byte_count >
+      budget.get_limit(MemoryPool::Connections)) {
     command.set_error("OOM the gateway's memory for connections and subscriptions is full");
   }
   if (!command.get_error().empty()) {

@@ -52,37 +52,45 @@ std::string ChannelHub::get_record(const Feed& feed) const {
 }
 
 // PUBLISH is answered before it commits. A strong read waits for those commits, and a subscription
-// to an unused key of the same shard then gives the commit index. A failure omits its feed.
+// to an unused key of the same shard then gives the commit index.
 Task<ChannelHub::FeedIndexes> ChannelHub::find_start_indexes(ProcedureContext& context,
                                                              const std::set<Feed*>& feeds) {
   Request request;
   for (const Feed* feed : feeds) {
     request.get_size(get_record(*feed), content_field);
   }
-  bool has_failed = false;
   try {
-    const Reply reply = co_await context.read_without_locks(std::move(request));
-    has_failed = !reply.is_ok();
-  } catch (const RequestFailure&) {
-    has_failed = true;
+    co_await context.read_without_locks(std::move(request));
+  } catch (const RequestFailure&) {  // It has still waited for the shards that are available.
   }
   FeedIndexes indexes;
   std::list<KeySubscription> probes;
-  for (auto feed = feeds.begin(); feed != feeds.end() && !has_failed; ++feed) {
+  for (const Feed* feed : feeds) {
     probes.emplace_back(environment_.client,
-                        fmt::format("{{{}}}:{}", get_record(**feed), last_subscription_id),
-                        [&, probed_feed = *feed](const Notification& notification) {
-                          has_failed |= notification.kind == NotificationKind::Failed;
-                          if (!has_failed) {
-                            indexes.try_emplace(probed_feed, notification.index);
+                        fmt::format("{{{}}}:{}", get_record(*feed), last_subscription_id),
+                        [&, feed](const Notification& notification) {
+                          if (notification.kind != NotificationKind::Failed) {
+                            indexes.try_emplace(feed, notification.index);
                           }
                           context.wake_up();
                         });
   }
-  while (indexes.size() < feeds.size() && !has_failed && !context.is_abandoned) {
-    co_await context.wait_until(Instant::max());
+  const auto is_ready = [&](const Feed* feed) {
+    return feed->is_established && indexes.contains(feed);
+  };
+  const Instant deadline = context.get_time() + environment_.request_timeout / 2;
+  waiters_.insert(&context);
+  while (!std::ranges::all_of(feeds, is_ready) && !has_failed_feed(feeds) &&
+         !context.is_abandoned && context.get_time() < deadline) {
+    co_await context.wait_until(deadline);
   }
+  waiters_.erase(&context);
+  std::erase_if(indexes, [](const auto& item) { return !item.first->is_established; });
   co_return indexes;
+}
+
+bool ChannelHub::has_failed_feed(const std::set<Feed*>& feeds) {
+  return std::ranges::any_of(feeds, [](const Feed* feed) { return !feed->subscription; });
 }
 
 Task<> ChannelHub::add_subscriber(ProcedureContext& context, const Words& topics) {
@@ -100,25 +108,20 @@ Task<> ChannelHub::add_subscriber(ProcedureContext& context, const Words& topics
           [this, feed](const Notification& event) { handle_notification(*feed, event); });
     }
   }
-  FeedIndexes start_indexes = co_await find_start_indexes(context, feeds);
-  const auto has_failed = [&] {
-    return std::ranges::any_of(feeds, [](const Feed* feed) { return !feed->subscription; });
-  };
-  const auto is_established = [&] { return std::ranges::all_of(feeds, &Feed::is_established); };
-  waiters_.insert(&context);
-  while (!is_established() && !has_failed() && !context.is_abandoned) {
-    co_await context.wait_until(Instant::max());
-  }
-  waiters_.erase(&context);
+  const FeedIndexes start_indexes = co_await find_start_indexes(context, feeds);
   const ConnectionId connection = context.state.connection;
-  if (!is_established() || start_indexes.size() < feeds.size()) {
+  if (has_failed_feed(feeds)) {
     streams_.fail_connection(connection, {});
   }
   for (const std::string& topic : topics) {
     if (topics_.emplace(connection, topic).second) {
       Subscriber& subscriber = subscribers_[topic][connection] = {context.protocol};
-      for (const Feed& feed : get_feeds(topic)) {
-        subscriber.start_indexes.push_back(start_indexes[&feed]);
+      for (Feed& feed : get_feeds(topic)) {
+        const auto index = start_indexes.find(&feed);
+        subscriber.start_indexes.push_back(index == start_indexes.end() ? 0 : index->second);
+        if (index == start_indexes.end()) {
+          feed.unsynchronized_topics.emplace(connection, topic);
+        }
       }
       directory.set_count(topic, subscribers_[topic].size());
     } else {
@@ -146,6 +149,9 @@ void ChannelHub::remove_subscriber(ConnectionId connection, const std::string& t
   if (entry->second.empty()) {
     subscribers_.erase(entry);
   }
+  for (Feed& feed : get_feeds(topic)) {
+    feed.unsynchronized_topics.erase({connection, topic});
+  }
   release_feeds(topic);
 }
 
@@ -156,8 +162,38 @@ void ChannelHub::remove_connection(ConnectionId connection) {
   }
 }
 
+Instant ChannelHub::close_stuck_subscribers() {
+  // Output normally moves to a file at once. A subscriber that reads empties its own in this time.
+  constexpr Duration output_timeout = std::chrono::milliseconds(250);
+  const Instant now = environment_.clock.get_time();
+  if (!environment_.memory_budget.is_full(MemoryPool::Output)) {
+    output_deadline_ = Instant::max();
+  } else if (now < output_deadline_) {
+    output_deadline_ = std::min(output_deadline_, now + output_timeout);
+  } else {
+    output_deadline_ = now + output_timeout;
+    std::map<ConnectionId, std::size_t> unsent_bytes;
+    std::size_t max_byte_count = 0;
+    for (const auto& [connection, topic] : topics_) {
+      unsent_bytes[connection] = streams_.get_queued_bytes(connection);
+      max_byte_count = std::max(max_byte_count, unsent_bytes[connection]);
+    }
+    for (const auto& [connection, byte_count] : unsent_bytes) {
+      if (byte_count > max_byte_count / 2) {
+        spdlog::warn("closing subscriber {}, which has {} unread bytes, to free memory for replies",
+                     streams_.describe_remote(connection), byte_count);
+        streams_.fail_connection(connection, {});
+      }
+    }
+  }
+  return output_deadline_;
+}
+
 void ChannelHub::handle_notification(Feed& feed, const Notification& notification) {
   using Kind = decltype(notification.kind);
+  for (const auto& [connection, topic] : std::exchange(feed.unsynchronized_topics, {})) {
+    streams_.fail_connection(connection, {});
+  }
   if (notification.kind == Kind::Changed) {
     for (const Change& change : notification.changes) {
       std::string topic;

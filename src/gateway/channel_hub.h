@@ -45,10 +45,15 @@ class ChannelHub {
       : directory(environment), environment_(environment), streams_(streams) {}
 
   // The connection gets every message that is published after this returns, and none whose PUBLISH
-  // was answered before the call.
+  // was answered before the call. A feed that is unavailable delays it by at most 1.5 request
+  // timeouts, and closes the connection when it returns.
   Task<> add_subscriber(ProcedureContext& context, const Words& topics);
   void remove_subscriber(ConnectionId connection, const std::string& topic);
   void remove_connection(ConnectionId connection);
+  // Call it in each iteration of the loop, and at the returned time. Closes the subscribers with
+  // the most unsent messages while the memory for replies stays full, since that stops all
+  // commands.
+  Instant close_stuck_subscribers();
   // Returns how many deliveries of this gateway a message to topic has.
   [[nodiscard]] std::int64_t count_receivers(const std::string& topic) const;
 
@@ -59,6 +64,8 @@ class ChannelHub {
     std::size_t use_count = 0;
     std::optional<KeySubscription> subscription;
     bool is_established = false;
+    // They have subscribed while it was unavailable, so they may miss one of its messages.
+    std::set<std::pair<ConnectionId, std::string>> unsynchronized_topics;
   };
 
   struct Subscriber {
@@ -70,7 +77,9 @@ class ChannelHub {
 
   std::span<Feed> get_feeds(std::string_view topic);
   [[nodiscard]] std::string get_record(const Feed& feed) const;
+  // Omits the feeds that are not established in time.
   Task<FeedIndexes> find_start_indexes(ProcedureContext& context, const std::set<Feed*>& feeds);
+  static bool has_failed_feed(const std::set<Feed*>& feeds);
   void release_feeds(std::string_view topic);
   void handle_notification(Feed& feed, const Notification& notification);
   // Calls visit(subscribed_topic, connections) for topic and the patterns that match it.
@@ -82,7 +91,8 @@ class ChannelHub {
   std::array<Feed, feed_count> feeds_;
   std::map<std::string, std::map<ConnectionId, Subscriber>> subscribers_;  // By topic.
   std::set<std::pair<ConnectionId, std::string>> topics_;
-  std::set<ProcedureContext*> waiters_;  // For feeds to be established.
+  std::set<ProcedureContext*> waiters_;       // For feeds to be established.
+  Instant output_deadline_ = Instant::max();  // While the memory for replies is full.
 };
 
 }  // namespace tandemkv::gateway

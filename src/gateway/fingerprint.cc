@@ -26,6 +26,7 @@ std::vector<bool> mark_keywords(Arguments arguments) {
     } else {
       is_marked[index] = index == 0 || (has_name("linsert") && index == 2) ||
                          (has_name("lmove", "blmove") && (index == 3 || index == 4)) ||
+                         (has_name("zrange", "zrangebylex", "zrevrangebylex") && index >= 4) ||
                          (has_name("script") && (index == 1 || is_keyword(arguments[1], "flush")));
     }
   }

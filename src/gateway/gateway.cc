@@ -153,6 +153,7 @@ Instant Gateway::run_pending_work() {
   const Instant client_deadline = environment_.client.run_pending_work();
   const Instant deadline = std::min(
       {client_deadline, timers_.get_deadline(), fence_rounds_.get_deadline(),
+       channels_.close_stuck_subscribers(),
        services_.interrupted_connections.empty() ? Instant::max() : interruption_check_time_});
   for (const ConnectionId id : std::exchange(services_.finished_connections, {})) {
     connections_.erase(id);

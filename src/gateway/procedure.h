@@ -55,7 +55,7 @@ class ProcedureContext {
       : environment(environment),
         state(state),
         protocol(protocol),
-        deadline(get_time() + environment.script_timeout),
+        deadline(get_time() + environment.script_timeout + environment.request_timeout),
         last_request_number_(last_request_number) {}
 
   // These return a reply that is Ok, ConditionFailed or InvalidArgument, or throw RequestFailure.
@@ -78,7 +78,9 @@ class ProcedureContext {
   const Environment& environment;
   const ConnectionState& state;  // It reflects the later commands of the pipeline too.
   const Protocol protocol;
-  const Instant deadline;  // Of the waits for a turn, and of the start of a transaction's attempts.
+  // Of the waits for a turn, and of the start of a transaction's attempts. It outlasts an earlier
+  // command that runs until its time limit, or that needs an unavailable shard.
+  const Instant deadline;
   const PopAttempt* pop_attempt = nullptr;  // Set only by run_blocking_pop.
   Words affected_keys;                      // That it has written, and that have a blocked pop.
   bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.

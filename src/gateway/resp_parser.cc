@@ -93,7 +93,7 @@ Result<std::size_t> RespParser::parse_command(std::string_view input) {
 }
 
 Result<std::size_t> RespParser::parse_array(std::string_view input) {
-  const Result<Header> array = parse_header(input, '*', max_argument_count);
+  const Result<Header> array = parse_header(input, '*', max_subscription_argument_count);
   if (!array.is_ok()) {
     return array.get_status();
   }
@@ -120,6 +120,11 @@ Result<std::size_t> RespParser::parse_array(std::string_view input) {
       return make_error(invalid, "bulk string of {} bytes does not end with CRLF", bulk->length);
     }
     arguments_.push_back(input.substr(start, bulk->length));
+    if (array->length > max_argument_count &&
+        !absl::EndsWithIgnoreCase({arguments_[0].data(), arguments_[0].size()}, "subscribe")) {
+      return make_error(invalid, "command has {} arguments; the limit is {}", array->length,
+                        max_argument_count);
+    }
   }
   return offset;
 }

@@ -13,6 +13,8 @@ namespace tandemkv::gateway {
 
 inline constexpr std::size_t max_inline_command_bytes = 65536;
 inline constexpr std::size_t max_argument_count = 8 * max_operation_count;
+// After a reconnection, a client library repeats all its subscriptions in one command.
+inline constexpr std::size_t max_subscription_argument_count = std::size_t{1} << 20;
 // Above max_request_bytes, so that a slightly oversized command does not close its connection.
 inline constexpr std::size_t max_command_bytes = 2 * max_request_bytes;
 

@@ -485,7 +485,9 @@ Task<std::string> run_transaction(ProcedureContext& context, const Plan& plan) {
   co_await waiter.require_turn(context.deadline);
   const Instant start_time = context.get_time();
   try {
-    co_return co_await run_attempts(context, plan, plan.procedure->keys, context.deadline);
+    co_return co_await run_attempts(
+        context, plan, plan.procedure->keys,
+        std::min(context.deadline, start_time + context.environment.script_timeout));
   } catch (const RequestFailure&) {
     if (context.get_time() - start_time >= slow_attempt_duration) {
       waiter.release_waiters();

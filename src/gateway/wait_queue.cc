@@ -78,7 +78,7 @@ Task<> WaitQueue::Waiter::require_turn(Instant deadline) {
   if (!is_granted) {
     throw RequestFailure{{ErrorCode::Overloaded,
                           "earlier commands of the gateway used the command's keys, or all script "
-                          "processes, until --script-timeout-ms"}};
+                          "processes, for --script-timeout-ms plus --timeout-ms"}};
   }
 }
 

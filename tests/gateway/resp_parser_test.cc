@@ -57,7 +57,8 @@ TEST(RespParserTest, RejectsMalformedInput) {
 }
 
 TEST(RespParserTest, RejectsOversizedInputBeforeItArrives) {
-  EXPECT_THAT(get_parse_error("*32769\r\n"), HasSubstr("between 0 and 32768"));
+  EXPECT_THAT(get_parse_error("*32769\r\n$3\r\nDEL\r\n"), HasSubstr("the limit is 32768"));
+  EXPECT_THAT(get_parse_error("*1048577\r\n"), HasSubstr("between 0 and 1048576"));
   EXPECT_THAT(get_parse_error("*1\r\n$33554430\r\n"), HasSubstr("more than 33554432 bytes"));
   EXPECT_THAT(get_parse_error("*" + std::string(30, '1')), HasSubstr("length"));
   EXPECT_THAT(get_parse_error(std::string(max_inline_command_bytes, 'a')), HasSubstr("inline"));

@@ -1,5 +1,7 @@
 """Publish and subscribe across gateways."""
 
+import contextlib
+import signal
 import socket
 
 import pytest
@@ -69,6 +71,50 @@ def test_subscriber_that_does_not_read_is_closed(gateway, connection, key):
         subscriber.run_command(f"SUBSCRIBE {key}")
         assert any(connection.run_command(["PUBLISH", key, "x" * 500_000]) == 0
                    for _ in range(400))
+
+
+def test_stuck_subscribers_stop_no_other_client(cluster, key, monkeypatch, tmp_path):
+    """Their messages fill the 64 MiB for replies, and no file can take them."""
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "absent"))
+    with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
+          contextlib.ExitStack() as stack):
+        publisher, reader, *stuck = (stack.enter_context(RespConnection(gateway.port))
+                                     for _ in range(12))
+        for subscriber in (reader, *stuck):
+            subscriber.run_command(f"SUBSCRIBE {key}")
+        for _ in range(100):
+            receiver_count = publisher.run_command(["PUBLISH", key, "x" * 200_000])
+            assert reader.read_reply()[0] == b"message"
+        assert 1 <= receiver_count <= len(stuck)
+
+
+def test_one_command_restores_many_subscriptions(connection, other_connection, key):
+    channels = [f"{key}:{index}" for index in range(40_000)]
+    connection.send_commands(["SUBSCRIBE", *channels])
+    assert [connection.read_reply()[2] for _ in channels] == list(range(1, len(channels) + 1))
+    other_connection.run_command(["PUBLISH", channels[-1], "text"])
+    assert connection.read_reply()[2] == b"text"
+
+
+def test_unavailable_shard_delays_no_channel_of_another(make_cluster):
+    cluster = make_cluster("--nodes", "3", "--shards", "3", "--set", "replica_count=1")
+    channels = [f"room:{index}" for index in range(16)]
+    with (start_gateway(cluster, "--timeout-ms", "2000") as gateway,
+          contextlib.ExitStack() as stack):
+        subscriber, *publishers = (stack.enter_context(RespConnection(gateway.port))
+                                   for _ in range(1 + len(channels)))
+        cluster.signal_nodes(signal.SIGSTOP, 2)
+        stack.callback(cluster.signal_nodes, signal.SIGCONT, 2)
+        assert subscriber.run_command("PSUBSCRIBE room:*")[0] == b"psubscribe"
+        for publisher, channel in zip(publishers, channels):
+            publisher.send_commands(f"PUBLISH {channel} text")
+        available = {channel.encode() for publisher, channel in zip(publishers, channels)
+                     if publisher.read_reply() == 1}
+        assert 0 < len(available) < len(channels)
+        assert {subscriber.read_reply()[2] for _ in available} == available
+        cluster.signal_nodes(signal.SIGCONT, 2)
+        with pytest.raises(ConnectionError):  # It may have missed messages of that shard.
+            subscriber.read_reply()
 
 
 def test_subscriber_that_does_not_read_does_not_prevent_a_shutdown(cluster, connection, key):

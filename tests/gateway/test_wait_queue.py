@@ -181,16 +181,13 @@ def test_waiting_script_of_a_closed_connection_never_runs(gateway, connection, k
 
 
 def test_waiting_script_never_runs_after_its_deadline(cluster, connection, key):
-    """The two scripts before it take at least 0.9 s and 1.5 s."""
+    """Its deadline is at 3 s, and the three scripts before it take at least 1.2 s each."""
     script = """local function get_time() local t = redis.call('TIME') return t[1] + t[2] / 1e6 end
-                local deadline = get_time() + ARGV[1]
+                local deadline = get_time() + 1.2
                 while get_time() < deadline do end"""
-    with (start_gateway(cluster, "--script-timeout-ms", "2000") as gateway,
+    with (start_gateway(cluster, "--script-timeout-ms", "2000", "--timeout-ms", "1000") as gateway,
           contextlib.ExitStack() as stack):
-        holders = [stack.enter_context(RespConnection(gateway.port)) for _ in range(2)]
-        for holder, seconds in zip(holders, (0.9, 1.5)):
-            holder.send_commands("PING", ["EVAL", script, 1, key, seconds])
-            assert holder.read_reply() == "PONG"
+        holders = [queue_command(gateway, stack, ["EVAL", script, 1, key]) for _ in range(3)]
         late = queue_command(gateway, stack, ["EVAL", INCREMENT_SCRIPT, 1, key, key])
         assert late.read_reply().startswith("TRYAGAIN overloaded")
         assert all(select.select([holder.socket], [], [], 30)[0] for holder in holders)
