@@ -101,6 +101,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [gateway-reconnects](clients/gateway-reconnects.md): Silent reconnects of Redis clients
 - [gateway-leases](clients/gateway-leases.md): Fingerprints inside the write's own request
 - [gateway-write-rule](clients/gateway-write-rule.md): An exact rule in place of recognizing resends
+- [gateway-wait-queue](clients/gateway-wait-queue.md): One ordered queue with deadlines for scripts and blocking pops
 - [gateway-scripts](clients/gateway-scripts.md): Scripts in child processes as optimistic transactions; WATCH, channels and cursors
 
 ## Measurement

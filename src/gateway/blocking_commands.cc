@@ -226,10 +226,15 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
         (now >= attempt.deadline && attempt.pop->has_confirmed_block())) {
       break;
     }
+    // Null would say that its keys are empty. For later commands it is a timeout like any other, so
+    // they may run.
     if (now >= attempt.deadline) {
-      throw RequestFailure{{ErrorCode::Overloaded,
-                            "the pop's keys could not be read before its timeout, since earlier "
-                            "pops were being served or a shard was slow"}};
+      throw CommandError{
+          format_status({ErrorCode::Overloaded,
+                         "the pop could not read its keys before its timeout, since earlier pops "
+                         "were being served or a shard was slow"},
+                        /*has_mutation=*/true),
+          /*is_final=*/false};
     }
     if (!attempt.keys.empty()) {
       has_looked_up_key = true;

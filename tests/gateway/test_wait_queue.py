@@ -3,6 +3,7 @@
 import contextlib
 import re
 import select
+import signal
 import socket
 import threading
 import urllib.request
@@ -153,6 +154,21 @@ def test_idle_pops_cost_no_requests(cluster, key):
             worker.send_commands(["BRPOP", *keys, 2])
         assert all(worker.read_reply() == NULL_ARRAY for worker in workers)
         assert count_requests() - request_count < len(workers)
+
+
+def test_pop_that_gets_no_turn_ends_at_its_deadline(make_cluster):
+    cluster = make_cluster("--nodes", "2", "--shards", "2", "--set", "replica_count=1")
+    with (start_gateway(cluster, "--timeout-ms", "6000") as gateway,
+          RespConnection(gateway.port) as connection, contextlib.ExitStack() as stack):
+        connection.run_pipeline("RPUSH {0}jobs a b", "EXISTS {2}active")
+        cluster.signal_nodes(signal.SIGSTOP, 2)
+        stack.callback(cluster.signal_nodes, signal.SIGCONT, 2)
+        mover = queue_command(gateway, stack, "BRPOPLPUSH {0}jobs {2}active 0")
+        error, length = connection.run_pipeline("BLPOP {0}jobs 0.01", "RPUSH {0}jobs c")
+        assert error.startswith("TRYAGAIN overloaded") and length == 3
+        cluster.signal_nodes(signal.SIGCONT, 2)
+        assert mover.read_reply() == b"c"
+        assert connection.run_command("LRANGE {0}jobs 0 -1") == [b"a", b"b"]
 
 
 def test_pop_of_a_closed_connection_takes_no_element(connection, other_connection, key):

@@ -1,6 +1,6 @@
 # A blocked pop fails if a large command waits behind it
 
-Found by a model-labelled tester in version 0.3.0. `tests/reproductions/blocked_pop_fails_before_large_command.py` shows it.
+Found by a model-labelled tester in version 0.3.0.
 
 **How it showed.** A pipeline of `BLPOP` and three `SET` commands of 1 MiB got `TRYAGAIN` and `ABORTED` without a fault. The documented limit is 256 commands.
 

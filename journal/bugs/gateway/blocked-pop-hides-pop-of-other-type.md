@@ -1,6 +1,6 @@
 # A blocked pop hides a pop of another type on the same key
 
-Found by a model-labelled tester. In `tests/reproductions/blocked_pop_hides_pop_of_other_type.py`, a `BZPOPMIN` that blocked after a `BLPOP` on its key waited until its timeout, although the key had a member.
+Found by a model-labelled tester. In its script, a `BZPOPMIN` that blocked after a `BLPOP` on its key waited until its timeout, although the key had a member.
 
 **Cause.** `wait_for_item` (src/gateway/blocking_commands.cc) queues the pops by their keys alone, and only the first subscribes. Since a key of another type no longer ends that pop, it keeps its turn.
 

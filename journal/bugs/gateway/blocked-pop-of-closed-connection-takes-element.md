@@ -1,6 +1,6 @@
 # A blocked pop outlives its closed connection, and takes later elements
 
-Found by a model-labelled tester in version 0.3.0. `tests/reproductions/blocked_pop_of_closed_connection_takes_element.py` shows it.
+Found by a model-labelled tester in version 0.3.0.
 
 **Promise.** Lists are the same as in Redis (docs/redis-migration.md), where a blocked pop ends with its connection.
 

@@ -1,6 +1,6 @@
 # Large writes of other clients fail a blocked pop
 
-Found by a model-labelled tester. In `tests/reproductions/bulk_writes_fail_blocked_pop.py`, a `BLPOP` with one `SET` of 4 kB behind it got `TRYAGAIN` while 100 other connections wrote values of 1 MiB.
+Found by a model-labelled tester. In its script, a `BLPOP` with one `SET` of 4 kB behind it got `TRYAGAIN` while 100 other connections wrote values of 1 MiB.
 
 **Cause.** `holds_awaited_memory` (src/gateway/connection.cc) is true for any reservation while the pool for queued commands is full, even if other connections fill it and it drains continuously.
 

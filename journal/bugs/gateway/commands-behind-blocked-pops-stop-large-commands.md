@@ -1,6 +1,6 @@
 # Commands behind blocked pops stop all large commands of a gateway
 
-Found by a model-labelled tester. In `tests/reproductions/commands_behind_blocked_pops_stop_large_commands.py`, 30 connections each send a `SET` of 1 MiB behind `BLPOP jobs 0`. The gateway then reads no command of 300 KB or more from any connection, including the push that would end a pop, until those clients leave.
+Found by a model-labelled tester. In its script, 30 connections each send a `SET` of 1 MiB behind `BLPOP jobs 0`. The gateway then reads no command of 300 KB or more from any connection, including the push that would end a pop, until those clients leave.
 
 **Cause.** Commands behind a blocked pop hold their share of `MemoryPool::WaitingRequests` without a deadline (`Connection::update_reservation`, src/gateway/connection.cc). `InputScheduler::can_reserve` (src/net/input_scheduler.cc) grants no large read while that pool is full, and nothing ends the pops.
 

@@ -1,6 +1,6 @@
 # The repeat of a keyed blocking pop stays blocked after its first send has popped
 
-Found by a model-labelled tester in version 0.3.0. `tests/reproductions/repeated_blocking_pop_waits_for_other_waiter.py` shows it.
+Found by a model-labelled tester in version 0.3.0.
 
 **Promise.** A repeat with an idempotency key gets the first reply (docs/gateway.md).
 
