@@ -1,6 +1,7 @@
 """A minimal Redis client that keeps reply types apart, for exact comparisons."""
 
 import contextlib
+import re
 import socket
 import time
 
@@ -64,6 +65,9 @@ class RespConnection:
 
     def run_command(self, command):
         return self.run_pipeline(command)[0]
+
+    def get_info_count(self, name):
+        return int(re.search(rb"%s:(\d+)" % name.encode(), self.run_command("INFO"))[1])
 
     def read_reply(self):
         line = self.reader.readline()

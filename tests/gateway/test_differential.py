@@ -1,7 +1,9 @@
 """Sends the same seeded commands to the gateway and to redis-server, and compares the replies."""
 
+import contextlib
 import os
 import random
+import select
 import subprocess
 import time
 
@@ -9,6 +11,7 @@ import pytest
 
 from cluster_fixtures import reserve_ports
 from resp_connection import Error, RespConnection
+from stock_client import wait_until
 
 ROUND_COUNT = int(os.environ.get("TANDEMKV_DIFFERENTIAL_ROUNDS", "300"))
 FIRST_SEED = int(os.environ.get("TANDEMKV_TEST_SEED", "1"))
@@ -289,6 +292,50 @@ def test_sequence_equals_that_of_redis(connection, reference, name, protocol, da
 def test_script_reply_equals_that_of_redis(connection, reference, key, script):
     commands = [["SET", key, "text"], ["EVAL", script, 1, key]]
     assert connection.run_pipeline(*commands) == reference.run_pipeline(*commands)
+
+
+class BlockingClients:
+    """Sends each command on a connection of its own, and waits until it is answered or blocked."""
+
+    def __init__(self, observer, stack):
+        self.observer, self.stack, self.clients = observer, stack, {}
+
+    def run_command(self, number, command):
+        """Returns the replies that it has caused, by the numbers of their commands."""
+        replies = {}
+
+        def collect_replies():
+            blocked_count = self.observer.get_info_count("blocked_clients")
+            for index, client in list(self.clients.items()):
+                if select.select([client.socket], [], [], 0)[0]:
+                    replies[index] = self.clients.pop(index).read_reply()
+            # A blocked command is counted, and any other is answered after those that it unblocks.
+            return blocked_count == len(self.clients) == self.observer.get_info_count(
+                "blocked_clients") and (number in replies or command[0].startswith("B"))
+
+        port = self.observer.socket.getpeername()[1]
+        self.clients[number] = self.stack.enter_context(RespConnection(port))
+        self.clients[number].send_commands(command)
+        wait_until(collect_replies)
+        return replies
+
+
+def test_blocked_clients_are_served_as_in_redis(connection, reference):
+    """The moves form one chain, since Redis's order is unspecified where two chains meet."""
+    choose = random.Random(FIRST_SEED).choice
+    keys = [f"blocking:{index}" for index in range(4)]
+    with contextlib.ExitStack() as stack:
+        servers = [BlockingClients(observer, stack) for observer in (connection, reference)]
+        for number in range(ROUND_COUNT):
+            key, other_key, side = choose(keys), choose(keys), choose("LR")
+            command = choose([
+                [f"B{side}POP", key, 0], [f"B{side}POP", key, other_key, 0],
+                ["BLMOVE", keys[0], keys[1], "LEFT", "RIGHT", 0], ["BZPOPMAX", key, other_key, 0],
+                *[[f"{side}PUSH", key, number]] * 3, ["RPUSH", keys[3], number, -number],
+                ["ZADD", key, number, number], [f"{side}POP", key], ["DEL", key], ["DEL", key],
+                ["RENAME", keys[2], keys[3]], ["LRANGE", key, 0, -1]])
+            actual, expected = (server.run_command(number, command) for server in servers)
+            assert actual == expected, (number, command)
 
 
 def test_every_data_command_is_compared(connection):

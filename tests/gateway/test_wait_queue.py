@@ -21,21 +21,17 @@ GATE_SCRIPT = "while redis.call('EXISTS', ARGV[1]) == 0 do end"
 INCREMENT_SCRIPT = "return redis.call('INCR', ARGV[1])"
 
 
-def get_info_count(connection, name):
-    return int(re.search(rb"%s:(\d+)" % name.encode(), connection.run_command("INFO"))[1])
-
-
 @contextlib.contextmanager
 def block_clients(gateway, *commands):
     """Yields one connection for each of commands, which have blocked in this order."""
     with contextlib.ExitStack() as stack:
         observer = stack.enter_context(RespConnection(gateway.port))
-        wait_until(lambda: get_info_count(observer, "blocked_clients") == 0)
+        wait_until(lambda: observer.get_info_count("blocked_clients") == 0)
         clients = []
         for command in commands:
             clients.append(stack.enter_context(RespConnection(gateway.port)))
             clients[-1].send_commands(command)
-            wait_until(lambda: get_info_count(observer, "blocked_clients") == len(clients))
+            wait_until(lambda: observer.get_info_count("blocked_clients") == len(clients))
         yield clients
 
 

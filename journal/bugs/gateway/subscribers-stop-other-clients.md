@@ -1,0 +1,13 @@
+# Stuck, unavailable or numerous subscriptions stop clients
+
+Found by a model-labelled tester in 0.3.3. The tests are in `tests/gateway/test_channels.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 100 subscribers that did not read filled `TMPDIR` and then the memory for replies. All data commands waited | A subscriber was closed only at 32 MiB, on a delivery that could no longer come | Once that memory has been full for 250 ms, the subscribers with more than half of the largest backlog are closed. All 4,000 messages of the reproduction then reached the readers, with a p99 of 295 ms for `PUBLISH` |
+| With one shard down, a subscription that included it got no reply, and neither did the commands behind it | It waited for every feed without a deadline | It is confirmed after a deadline. The feed's next notification closes the connection, since only this gateway may have been cut off |
+| ioredis lost 40,000 subscriptions at a reconnection | It repeats them in one command, above the limit of 32,768 arguments | Subscription commands may have 1,048,576, if their memory is free |
+
+**Rejected.** An error for the unavailable feed: the confirmations of later commands already count its channel, and a library that reconnects would lose the available channels too.
+
+**Left.** Each element that a script pushes still counts toward its 4,096 operations.
