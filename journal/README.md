@@ -18,6 +18,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [transaction-starvation](protocol/transaction-starvation.md): Starvation between cross-shard transactions
 - [stored-results](protocol/stored-results.md): Bounding the results that shards keep for retries
 - [subscriptions-and-history](protocol/subscriptions-and-history.md): Streams as indexes into the log, and the WAL as history
+- [entry-checksums](protocol/entry-checksums.md): Entries and witness records that keep the checksum of their author
 - [log-anchors](protocol/log-anchors.md): Cursors and subscriptions that name their log, and a confirmed end of the history
 - [idempotency-keys](protocol/idempotency-keys.md): Idempotency keys in the store
 - [rollback-selection](protocol/rollback-selection.md): Making the selection of a rollback part of its transaction

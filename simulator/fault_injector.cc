@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "raft/entry_checksum.h"
+#include "simulator/entry_faults.h"
 #include "simulator/environment/instrumentation_registry.h"
 #include "simulator/store_faults.h"
 #include "simulator/wrong_files.h"
@@ -29,7 +31,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
         &FaultInjector::disturb_clock, &FaultInjector::slow_down_disk, &FaultInjector::fail_disk,
         &FaultInjector::fill_disk, &FaultInjector::reboot_on_old_disks,
         &FaultInjector::start_on_wrong_files, &FaultInjector::crash_client,
-        &FaultInjector::impair_node,
+        &FaultInjector::impair_node, &FaultInjector::change_unapplied_entry,
         cluster.has_admin_service() ? &FaultInjector::submit_map_change
                                     : &FaultInjector::change_placement}) {
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
@@ -300,6 +302,26 @@ void FaultInjector::impair_node() {
   }
 }
 
+// L4: in a follower's log, or in a leader's, which may not have sent it. The error is in the
+// checksum, since a leader answers from the values of its pending entries.
+void FaultInjector::change_unapplied_entry() {
+  SimulatedNode& node = draw_node();
+  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  const Replica* const replica = node.find_replica(shard);
+  if (replica == nullptr) {
+    return;
+  }
+  const Log& log = replica->get_raft_state().get_log();
+  const LogIndex entry_count = log.get_last_index() - replica->get_state().get_applied_index();
+  const LogIndex index =
+      log.get_last_index() - random_.draw_index(std::max<LogIndex>(entry_count, 1));
+  if (entry_count > 0 && has_entry_checksum(log.get_entry(index)) && reserve_state_loss(node)) {
+    cluster_.get_scheduler().write_trace("fault: {} changes index={} of shard={}", node.get_name(),
+                                         index, shard);
+    change_log_entry(node, shard, index, 1);
+  }
+}
+
 void FaultInjector::fail_disk() {
   SimulatedNode& node = draw_node();
   cluster_.get_scheduler().write_trace("fault: the disk of {} fails", node.get_name());
@@ -431,7 +453,8 @@ void FaultInjector::crash_node(SimulatedNode& node, Failure failure) {
 bool FaultInjector::reserve_state_loss(const SimulatedNode& node) {
   std::erase_if(state_losses_, [&](NodeId id) {
     SimulatedNode& other = cluster_.get_node(id);
-    return cluster_.is_verified_everywhere(other) && !has_damaged_cells(other);
+    return cluster_.is_verified_everywhere(other) && !has_damaged_cells(other) &&
+           !has_unapplied_bad_entry(other);
   });
   const std::size_t other_loss_count = state_losses_.size() - state_losses_.count(node.get_id());
   if (other_loss_count >= cluster_.get_config().replica_count / 2) {

@@ -25,6 +25,7 @@ NetworkFaults::NetworkFaults(SimulatedCluster& cluster,
                            .loss_probability = draw_rate(0.1),
                            .duplication_probability = draw_rate(0.2),
                            .reordering_probability = draw_rate(0.1),
+                           .entry_error_probability = draw_rate(0.05),
                            .partitions_lose_frames = random_.draw_boolean(0.5)});
 }
 

@@ -56,7 +56,8 @@ std::string ReplicaInvariants::check_entry(ShardHistory& history, const Replica&
     return fmt::format("index={} is committed with term={} and with term={}", index, term,
                        committed.term);
   }
-  if (index <= log.get_base_index()) {
+  // The replica discards a bad entry before it applies it.
+  if (index <= log.get_base_index() || replica.get_raft_state().find_bad_entry(index, index) != 0) {
     return {};
   }
   const std::uint64_t hash = hash_bytes(log.get_entry(index)) | 1;

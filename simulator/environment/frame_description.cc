@@ -66,7 +66,10 @@ class FieldPrinter {
   void print_field(ReplyKind kind) { print_word(get_enumerator_name(reply_names, kind)); }
   void print_field(SignalKind kind) { print_word(get_enumerator_name(signal_names, kind)); }
   void print_field(ErrorCode code) { print_word(get_error_name(code)); }
-  void print_field(ShardId shard) { print_word(fmt::format("shard={}", shard)); }
+  void print_field(ShardId shard) {
+    shard_ = shard;
+    print_word(fmt::format("shard={}", shard));
+  }
   void print_field(Term term) { print_word(fmt::format("term={}", term)); }
   void print_field(Epoch epoch) { print_word(fmt::format("epoch={}", epoch)); }
   void print_field(Trust trust) { print_word(fmt::format("trust={}", trust)); }
@@ -85,7 +88,12 @@ class FieldPrinter {
     for (Decoder decoder(run.entries); !decoder.is_at_end();) {
       std::string_view encoded_entry;
       decoder(encoded_entry);
-      const auto entry = decode_trusted<Entry>(encoded_entry);
+      Entry entry;
+      if (!is_entry_intact(shard_, {run.term, index + 1}, encoded_entry) ||
+          !decode_fields(encoded_entry, entry)) {
+        print_word("[bad]");
+        return;
+      }
       print_word(fmt::format("[{} {}", ++index, get_enumerator_name(entry_names, entry.kind)));
       if (entry.has_request()) {
         (*this)(entry.id, entry.outcome);
@@ -116,6 +124,7 @@ class FieldPrinter {
   }
 
   std::string text_;
+  ShardId shard_{};  // It precedes an EntryRun.
 };
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "raft/entry_checksum.h"
+#include "raft/messages.h"
 #include "simulator/environment/frame_description.h"
 
 namespace tandemkv::simulator {
@@ -260,6 +262,24 @@ void Network::send_output(Socket& sender) {
 }
 
 // Returns the frames that are delivered in order, and schedules the delivery of the others.
+namespace {
+
+// L4. Returns frame unchanged unless it is an Append whose entries have checksums.
+std::string change_entry_bit(std::string frame, Random& random) {
+  std::string_view frames = frame;
+  const auto append = Envelope{.payload = *take_frame(frames)}.decode_message<Append>();
+  std::string_view first_entry;
+  Decoder(append ? append->run.entries : "")(first_entry);
+  if (!first_entry.empty() && has_entry_checksum(first_entry)) {
+    const std::string_view entries = append->run.entries;
+    char& byte = frame[entries.data() - frame.data() + random.draw_index(entries.size())];
+    byte = static_cast<char>(byte ^ (1 << random.draw_index(8)));
+  }
+  return frame;
+}
+
+}  // namespace
+
 std::string Network::apply_link_faults(Socket& receiver, std::string_view frames) {
   Random& random = scheduler_.get_random();
   std::string ordered_frames;
@@ -269,6 +289,10 @@ std::string Network::apply_link_faults(Socket& receiver, std::string_view frames
   while (!frames.empty()) {
     const std::string_view frame = take_whole_frame(frames);
     if (random.draw_boolean(conditions_.loss_probability)) {
+      continue;
+    }
+    if (random.draw_boolean(conditions_.entry_error_probability)) {
+      ordered_frames += change_entry_bit(std::string(frame), random);
       continue;
     }
     const bool is_reordered = random.draw_boolean(conditions_.reordering_probability);

@@ -35,6 +35,7 @@ struct NetworkConditions {
   double loss_probability = 0;
   double duplication_probability = 0;
   double reordering_probability = 0;
+  double entry_error_probability = 0;  // One bit of an Append's entries, if they have checksums.
   // If true, a partition loses the frames of replication links instead of stalling them.
   bool partitions_lose_frames = false;
 };

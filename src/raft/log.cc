@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "raft/entry_checksum.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -143,17 +144,18 @@ inline void Log::add_offset(std::size_t entry_bytes) {
   node_byte_count_ += entry_bytes + slot_bytes;
 }
 
-std::string_view Log::append_entry(Term term, std::string_view entry) {
+std::string_view Log::append_entry(Term term, std::string_view prefix, std::string_view suffix) {
   enter_term(term);
-  const std::size_t size = get_varint_size(entry.size()) + entry.size();
-  char* const payload = write_varint(allocate_bytes(size), entry.size());
-  std::copy(entry.begin(), entry.end(), payload);
+  const std::size_t entry_bytes = prefix.size() + suffix.size();
+  const std::size_t size = get_varint_size(entry_bytes) + entry_bytes;
+  char* const payload = write_varint(allocate_bytes(size), entry_bytes);
+  std::ranges::copy(suffix, std::ranges::copy(prefix, payload).out);
   add_offset(size);
-  return {payload, entry.size()};
+  return {payload, entry_bytes};
 }
 
 // The entries that share a chunk take one copy.
-std::string_view Log::append_entries(Term term, std::string_view entries, char stop_kind) {
+std::string_view Log::append_entries(Term term, std::string_view entries, std::uint8_t stop_kind) {
   std::string_view uncopied = entries;
   char* target = free_bytes_.data();
   const auto copy_entries = [&] {
@@ -163,7 +165,7 @@ std::string_view Log::append_entries(Term term, std::string_view entries, char s
   for (Decoder decoder(entries); !decoder.is_at_end(); entries = decoder.get_remainder()) {
     std::string_view entry;
     decoder(entry);
-    if (entry.empty() || entry.front() == stop_kind) [[unlikely]] {
+    if (entry.empty() || get_entry_kind(entry) == stop_kind) [[unlikely]] {
       break;
     }
     enter_term(term);

@@ -75,11 +75,10 @@ class Log {
     prefetch_bytes(free_bytes_.data(), std::min<std::size_t>(free_bytes_.size(), 256));
     prefetch_line(&end_offsets_[get_slot(last_index_)]);
   }
-  // Returns the stored copy.
-  std::string_view append_entry(Term term, std::string_view entry);
-  // Appends entries of an EntryRun, up to the first whose first byte is stop_kind. Returns the
-  // rest.
-  std::string_view append_entries(Term term, std::string_view entries, char stop_kind);
+  // Appends one entry, the concatenation of prefix and suffix. Returns the stored copy.
+  std::string_view append_entry(Term term, std::string_view prefix, std::string_view suffix = {});
+  // Appends entries of an EntryRun, up to the first whose kind is stop_kind. Returns the rest.
+  std::string_view append_entries(Term term, std::string_view entries, std::uint8_t stop_kind);
   void truncate_after(LogIndex index);
   void trim_through(LogIndex index);
   void reset_log(LogIndex base_index, std::vector<Position> term_starts);

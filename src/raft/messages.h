@@ -66,11 +66,13 @@ struct AppendReply {
   LogIndex mismatch_index = 0;  // The Append's previous index if it did not match, or else 0.
   LogIndex view_index = 0;      // The Append's, which shows that this reply follows that view.
   CellCondition condition = CellCondition::Intact;  // Of a follower.
+  LogIndex bad_index = 0;  // L4: the Append's entries from this one on were refused, or else 0.
 
   bool operator==(const AppendReply&) const = default;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.epoch, self.trust, self.index, self.mismatch_index,
           self.view_index, self.condition);
+    visit.visit_added_if(self.bad_index != 0, self.bad_index);
   }
 };
 

@@ -22,6 +22,7 @@ void Raft::set_initial_trust(Trust trust) {
 // The store may have kept entries whose term the WAL has lost, even without a sign of damage. The
 // replica would otherwise follow a leader of an earlier term.
 void Raft::finish_recovery() {
+  state_.exclude_if_wal_lacks_entries();
   if (const Term term = state_.get_log().get_last_position().term; term > state_.get_term()) {
     election_.enter_term(term);
   } else if (term < state_.get_term()) {
@@ -48,6 +49,15 @@ void Raft::exclude_old_disk() {
   hard_state.is_excluded = true;
   hard_state.is_damaged = true;
   state_.set_hard_state(hard_state);
+}
+
+void Raft::discard_entries(LogIndex index, View applied_view) {
+  if (leader_) {
+    leader_->announce_resignation();
+    step_down();
+  }
+  election_.stop_campaign();
+  state_.discard_entries(index, std::move(applied_view));
 }
 
 RaftEvents Raft::observe_term(Term term) {
@@ -109,6 +119,21 @@ RaftEvents Raft::handle_leader_contact(NodeId sender, Term term) {
   return events;
 }
 
+MergeResult Raft::receive_run(NodeId sender, EntryRun run, LogIndex& commit_index) {
+  const MergeResult result = state_.merge_run(run);
+  if (result.bad_index != 0) [[unlikely]] {
+    COVER_BRANCH("L4_entry_refused");
+    state_.report_bad_entry(result.bad_index, fmt::format("a message from node {}", sender));
+  }
+  // Entries beyond the run may be left from an earlier term.
+  commit_index = std::min(commit_index, result.last_index.value_or(0));
+  if (result.has_new_entries) {
+    environment_.group_commit.reserve_record(run.entries.size());
+    environment_.group_commit.append_record(WalEntries{state_.get_shard(), commit_index, run});
+  }
+  return result;
+}
+
 RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_capacity) {
   RaftEvents events = handle_leader_contact(sender, message.term);
   if (!is_following(message.term)) {
@@ -128,18 +153,14 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
                     .epoch = message.epoch,
                     .view_index = message.view_index,
                     .condition = state_.get_condition()};
-  bool has_new_entries = false;
-  if (const std::optional<LogIndex> last_index = state_.merge_run(message.run, has_new_entries)) {
-    // Entries beyond the run may be left from an earlier term.
-    const LogIndex commit_index = std::min(message.commit_index, *last_index);
-    if (has_new_entries) {
-      environment_.group_commit.reserve_record(message.run.entries.size());
-      environment_.group_commit.append_record(WalEntries{message.shard, commit_index, message.run});
-    }
+  LogIndex commit_index = message.commit_index;
+  if (const MergeResult result = receive_run(sender, message.run, commit_index);
+      result.last_index) {
     announced_replicated_index_ = message.replicated_index;
     events.has_committed = state_.commit_entries(commit_index);
     state_.verify_by_view(message.view_index);
-    reply.index = *last_index;
+    reply.index = *result.last_index;
+    reply.bad_index = result.bad_index;
   } else {
     reply.mismatch_index = message.run.previous.index;
     if (reply.mismatch_index <= state_.get_commit_index()) {
@@ -149,7 +170,13 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
     reply.index = find_retry_index(reply.mismatch_index);
   }
   if (!message.pending_view.empty()) [[unlikely]] {
-    state_.record_announced_view(decode_view_entry(message.pending_view));
+    if (std::optional<View> view = verify_view_entry(message.shard, message.pending_view)) {
+      state_.record_announced_view(std::move(*view));
+    } else {
+      state_.report_bad_entry(message.view_index, fmt::format("a message from node {}", sender));
+      reply.view_index = 0;  // V10: the reply must not count as one that follows this view.
+      reply.bad_index = message.view_index;
+    }
   }
   reply.trust = state_.get_trust();
   if (message.sequence != 0 && reply == make_plain_reply(message, reply.index)) {
@@ -211,14 +238,11 @@ RaftEvents Raft::handle_message(NodeId sender, const VoteReply& message) {
 }
 
 // F4. This has the effect of a delayed Append whose reply is lost.
-RaftEvents Raft::handle_message(NodeId /*sender*/, const MissingEntries& message) {
-  if (bool has_new_entries = false; is_following(message.run.term) && !leader_ &&
-                                    state_.merge_run(message.run, has_new_entries) &&
-                                    has_new_entries) {
+RaftEvents Raft::handle_message(NodeId sender, const MissingEntries& message) {
+  if (LogIndex commit_index = state_.get_commit_index();
+      is_following(message.run.term) && !leader_ &&
+      receive_run(sender, message.run, commit_index).has_new_entries) {
     COVER_BRANCH("F4_entries_received");
-    environment_.group_commit.reserve_record(message.run.entries.size());
-    environment_.group_commit.append_record(
-        WalEntries{message.shard, state_.get_commit_index(), message.run});
   }
   return {};
 }

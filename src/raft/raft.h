@@ -48,6 +48,9 @@ class Raft {
   void exclude_old_disk();
   // V12: excludes and erases the replica. Precondition: it has a log conflict, and does not lead.
   void discard_conflicting_log();
+  // L4: as RaftState::discard_entries. A leader resigns, which the caller handles like the event
+  // has_lost_leadership.
+  void discard_entries(LogIndex index, View applied_view);
   // V8: a replica that is not verified may then neither vote nor stand for election.
   void set_map_verdict(MapVerdict verdict) { election_.set_map_verdict(verdict); }
   [[nodiscard]] bool is_suspended() const { return election_.is_suspended(); }
@@ -71,6 +74,9 @@ class Raft {
   // Returns true if the replica was the leader.
   bool step_down();
   void forget_leader();
+  // Merges sender's run into the log, and writes its new entries to the WAL. Lowers commit_index to
+  // the end of the run.
+  MergeResult receive_run(NodeId sender, EntryRun run, LogIndex& commit_index);
   [[nodiscard]] LogIndex find_retry_index(LogIndex mismatch_index) const;
   RaftEvents handle_removal(const ShardSignal& message);
   void start_erasure(HardState hard_state, Position removal_view);

@@ -15,7 +15,8 @@ struct RaftCounters {
   std::uint64_t won_elections = 0;
   std::uint64_t transfers = 0;  // The elections that a leader has asked for, which lose no write.
   std::uint64_t sent_wal_bytes = 0;  // W1: entries that followers got from the WAL.
-  // Entries that a later leader's log has replaced, by their first byte.
+  std::uint64_t bad_entries = 0;     // L4: copies that have failed a verification.
+  // Entries that a later leader's log has replaced, by their kind.
   std::array<std::uint64_t, 256> truncated_entries{};
 };
 

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/instrumentation.h"
+#include "raft/entry_checksum.h"
 #include "raft/membership.h"
 #include "raft/trimmed_entries.h"
 
@@ -77,7 +78,7 @@ void RaftLeader::append_view(std::vector<Member> members) {
 
 std::string_view RaftLeader::append_entry(std::string_view entry) {
   environment_.flush_schedule.schedule_flush(state_.get_shard());
-  return state_.append_entry(term_, entry);
+  return state_.create_entry(term_, entry);
 }
 
 void RaftLeader::send_to_followers(const auto& message) {
@@ -86,6 +87,10 @@ void RaftLeader::send_to_followers(const auto& message) {
       environment_.peers.send_message(link.node, message);
     }
   }
+}
+
+void RaftLeader::announce_resignation() {
+  send_to_followers(ShardSignal{state_.get_shard(), term_, SignalKind::Resign});
 }
 
 void RaftLeader::resign_leadership() {
@@ -151,16 +156,26 @@ void RaftLeader::flush_log() {
 void RaftLeader::send_wal_runs(FollowerLink& link, std::span<const EntryRun> runs) {
   const PeerState& peer = environment_.peers.get_peer(link.node);
   Append header = make_header();
+  LogIndex bad_index = 0;
   const bool is_contiguous =
       select_trimmed_entries(state_.get_log(), term_, link.get_next_index(), runs,
                              [&](const EntryRun& run, LogIndex last_index) {
-                               COVER_BRANCH("W1_entries_sent");
                                header.run = run;
+                               if (bad_index == 0) {
+                                 bad_index = cut_run_at_bad_entry(header.shard, header.run);
+                               }
+                               if (bad_index != 0) {
+                                 return;
+                               }
+                               COVER_BRANCH("W1_entries_sent");
                                link.send_run(peer, header, last_index);
                                link.wal_stream.record_sent_run(last_index);
                                environment_.counters.sent_wal_bytes += run.entries.size();
                              });
-  if (!is_contiguous) {
+  if (bad_index != 0) {
+    state_.report_bad_entry(bad_index, "its WAL");
+  }
+  if (!is_contiguous || bad_index != 0) {
     link.skip_wal_entries();
   }
   link.send_entries(header, get_send_limit(), false);
@@ -293,8 +308,7 @@ RaftEvents RaftLeader::run_timers() {
   }
   progress_.record_tick();
   if (must_resign()) {
-    // This lets the followers campaign without waiting for a timeout.
-    send_to_followers(ShardSignal{state_.get_shard(), term_, SignalKind::Resign});
+    announce_resignation();
     return {.has_lost_leadership = true};
   }
   return {.can_admit_more = was_paused && !is_paused()};

@@ -29,7 +29,7 @@ class RaftLeader {
   [[nodiscard]] bool omits_view() const { return omits_view_; }
 
   // Appends an entry, which the end of the batch window flushes. Returns the stored bytes.
-  // Precondition: the entry does not start with view_entry_kind.
+  // Precondition: the entry starts with its kind, which is not view_entry_kind.
   std::string_view append_entry(std::string_view entry);
   // Writes the new entries to the WAL and sends them to the followers.
   void flush_log();
@@ -50,6 +50,8 @@ class RaftLeader {
   // B5: it is this shard's turn in the window of the link to node.
   void resume_link(NodeId node);
   RaftEvents run_timers();
+  // Lets the followers campaign without waiting for a timeout.
+  void announce_resignation();
   // Call before destruction.
   void resign_leadership();
 

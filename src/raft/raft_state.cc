@@ -1,9 +1,13 @@
 #include "raft/raft_state.h"
 
 #include <absl/algorithm/container.h>
+#include <spdlog/spdlog.h>
+
+#include <bit>
 
 #include "common/check.h"
 #include "common/instrumentation.h"
+#include "raft/entry_checksum.h"
 
 namespace tandemkv {
 
@@ -43,6 +47,7 @@ void RaftState::set_trust(Trust trust) {
   hard_state.is_excluded = trust == Trust::Excluded;
   hard_state.is_damaged &= hard_state.is_excluded;
   hard_state.is_exclusion_revocable = false;
+  hard_state.lost_position = hard_state.is_excluded ? hard_state.lost_position : Position();
   hard_state.verified_boot_id =
       trust == Trust::Verified ? environment_.peers.get_own_state().boot_id : BootId::None;
   if (trust == Trust::Verified || hard_state.term == Term::None) {
@@ -134,30 +139,94 @@ Trust RaftState::get_durable_trust() const {
              : std::min(previous_trust_, get_trust());
 }
 
-std::string_view RaftState::append_entry(Term term, std::string_view entry) {
-  CHECK_INVARIANT(!entry.empty() && !is_frozen_,
-                  "an entry of {} bytes follows index={} of shard={}; is_frozen={}", entry.size(),
-                  log_.get_last_index(), get_shard(), is_frozen_);
-  if (entry.front() == view_entry_kind) {
+std::string_view RaftState::create_entry(Term term, std::string_view entry) {
+  CHECK_INVARIANT(!entry.empty() && !has_entry_checksum(entry),
+                  "a new entry of {} bytes in shard={} starts with no kind up to {}", entry.size(),
+                  get_shard(), entry_kind_mask);
+  if (!environment_.has_cluster_version(4)) {
+    return append_entry(term, entry);
+  }
+  const std::string_view body = get_entry_body(entry);
+  const EntryHeader header = make_entry_header(get_shard(), {term, log_.get_last_index() + 1},
+                                               get_entry_kind(entry), body);
+  return append_entry(term, {header.data(), header.size()}, body);
+}
+
+std::string_view RaftState::append_entry(Term term, std::string_view prefix,
+                                         std::string_view suffix) {
+  CHECK_INVARIANT(!is_frozen_, "an entry follows index={} of shard={}, whose log is frozen",
+                  log_.get_last_index(), get_shard());
+  const std::string_view entry = log_.append_entry(term, prefix, suffix);
+  if (get_entry_kind(entry) == view_entry_kind) {
     check_view(pending_views_.emplace_back(decode_view_entry(entry)));
   }
-  return log_.append_entry(term, entry);
+  return entry;
+}
+
+LogIndex RaftState::find_bad_entry(LogIndex first_index, LogIndex last_index) const {
+  for (LogIndex run_end = first_index - 1; run_end < last_index;) {
+    EntryRun run = log_.get_run(run_end + 1, last_index, run_end);
+    if (const LogIndex index = cut_run_at_bad_entry(get_shard(), run); index != 0) {
+      return index;
+    }
+  }
+  return 0;
+}
+
+void RaftState::report_bad_entry(LogIndex index, std::string_view source) const {
+  // A sender whose memory keeps failing repeats the entry once per round trip.
+  if (std::has_single_bit(++environment_.counters.bad_entries)) {
+    spdlog::error(
+        "node {} finds that the entry at index={} of shard {} is damaged in {}; this is wrong "
+        "checksum {} since its start, so test the memory of the machines",
+        environment_.node_id, index, get_shard(), source, environment_.counters.bad_entries);
+  }
+}
+
+// The replica may have acknowledged the entries up to lost_position, also in this boot, so a view
+// that names the boot does not show that it has them again. No other replica can supply those of a
+// sole one, so there an operator may accept the loss.
+void RaftState::exclude_until_position(Position lost_position) {
+  HardState hard_state = hard_state_;
+  hard_state.is_exclusion_revocable = environment_.replica_count == 1;
+  hard_state.is_excluded = true;
+  hard_state.is_damaged = true;
+  hard_state.lost_position = std::max(hard_state.lost_position, lost_position);
+  set_hard_state(hard_state);
+  spdlog::error(
+      "node {} lacks the entries of shard {} after index={}, and catches up before it counts",
+      environment_.node_id, get_shard(), log_.get_last_index());
+}
+
+void RaftState::discard_entries(LogIndex index, View applied_view) {
+  COVER_BRANCH("L4_entries_discarded");
+  const Position last_position = log_.get_last_position();
+  if (commit_index_ >= index) {
+    commit_index_ = index - 1;
+    committed_view_ = std::move(applied_view);
+  }
+  truncate_after(index - 1);
+  exclude_until_position(last_position);
 }
 
 void RaftState::truncate_after(LogIndex index) {
   COVER_BRANCH("log_truncation");
-  for (LogIndex lost = index + 1; lost <= log_.get_last_index(); ++lost) {
-    ++environment_.counters.truncated_entries[static_cast<std::uint8_t>(log_.get_entry(lost)[0])];
-  }
   log_.truncate_after(index);
   std::erase_if(pending_views_, [&](const View& view) { return view.position.index > index; });
 }
 
-std::optional<LogIndex> RaftState::merge_run(const EntryRun& run, bool& has_new_entries) {
-  has_new_entries = false;
-  if (!log_.has_position(run.previous)) {
-    return std::nullopt;
+MergeResult RaftState::merge_run(EntryRun& run) {
+  MergeResult result;
+  if (log_.has_position(run.previous)) {
+    const LogIndex known_index =
+        run.previous.index < log_.get_last_index() ? log_.get_last_index_of(run.term) : 0;
+    result.bad_index = cut_run_at_bad_entry(get_shard(), run, known_index);
+    result.last_index = merge_entries(run, result.has_new_entries);
   }
+  return result;
+}
+
+std::optional<LogIndex> RaftState::merge_entries(const EntryRun& run, bool& has_new_entries) {
   LogIndex index = run.previous.index;
   for (Decoder decoder(run.entries); !decoder.is_at_end();) {
     if (index == log_.get_last_index() && !is_frozen_) [[likely]] {
@@ -177,6 +246,11 @@ std::optional<LogIndex> RaftState::merge_run(const EntryRun& run, bool& has_new_
       }
       if (index <= commit_index_) {
         return std::nullopt;
+      }
+      for (LogIndex lost = index; lost <= log_.get_last_index(); ++lost) {
+        const std::string_view lost_entry = log_.get_entry(lost);
+        ++environment_.counters
+              .truncated_entries[lost_entry.empty() ? 0 : get_entry_kind(lost_entry)];
       }
       truncate_after(index - 1);
     }
@@ -207,7 +281,7 @@ bool RaftState::commit_entries(LogIndex index) {
 // The leader appended that view after this boot began, so the log up to it holds every entry that
 // an earlier boot may have acknowledged.
 void RaftState::verify_by_view(LogIndex leader_view_index) {
-  if (get_trust() == Trust::Verified) {
+  if (get_trust() == Trust::Verified || log_.get_last_position() < hard_state_.lost_position) {
     return;
   }
   const View& view = get_committed_view();
@@ -246,11 +320,31 @@ void RaftState::reset_log(LogIndex index, std::vector<Position> term_starts, Vie
   check_view(committed_view_);
 }
 
-void RaftState::recover_record(const WalEntries& record) {
+void RaftState::recover_record(WalEntries record) {
+  const std::string_view entries = record.run.entries;
   // The run does not match if a checkpoint or a snapshot has replaced its entries.
-  bool has_new_entries = false;
-  if (const std::optional<LogIndex> last_index = merge_run(record.run, has_new_entries)) {
-    commit_entries(std::min(record.commit_index, *last_index));
+  const MergeResult result = merge_run(record.run);
+  if (result.last_index) {
+    commit_entries(std::min(record.commit_index, *result.last_index));
+  }
+  if (result.bad_index != 0) [[unlikely]] {
+    report_bad_entry(result.bad_index, "its WAL");
+  }
+  if (result.bad_index != 0 || recovery_end_.is_set()) [[unlikely]] {
+    Position end{record.run.term, record.run.previous.index};
+    std::string_view entry;
+    for (Decoder decoder(entries); !decoder.is_at_end(); ++end.index) {
+      decoder(entry);
+    }
+    recovery_end_ = std::max(recovery_end_, end);
+  }
+}
+
+// A later record has the intact entry if the replica has already caught up after a bad one.
+void RaftState::exclude_if_wal_lacks_entries() {
+  if (log_.get_last_position() < recovery_end_) {
+    COVER_BRANCH("L4_wal_lacks_entries");
+    exclude_until_position(recovery_end_);
   }
 }
 

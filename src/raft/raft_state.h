@@ -16,6 +16,13 @@
 
 namespace tandemkv {
 
+struct MergeResult {
+  // Of the run. Absent if the previous entry or a committed one does not match.
+  std::optional<LogIndex> last_index;
+  bool has_new_entries = false;
+  LogIndex bad_index = 0;  // L4: the run now ends before this entry. 0 if it is whole.
+};
+
 // What one replica knows in every role: its promises, its log and views, and its leader. It sends
 // nothing, and recovery drives it through the same functions as replication.
 class RaftState {
@@ -65,11 +72,20 @@ class RaftState {
   }
   [[nodiscard]] bool has_pending_view() const { return !pending_views_.empty(); }
 
-  // Appends to the log in memory and returns the stored bytes. Precondition: entry is not empty.
-  std::string_view append_entry(Term term, std::string_view entry);
-  // Raft's consistency rule. Returns the last index of the run, or nothing if the previous
-  // entry or a committed one does not match. Writes nothing to the WAL.
-  std::optional<LogIndex> merge_run(const EntryRun& run, bool& has_new_entries);
+  // Appends a leader's new entry with its checksum to the log in memory, and returns the stored
+  // bytes. Precondition: entry starts with its kind.
+  std::string_view create_entry(Term term, std::string_view entry);
+  // Raft's consistency rule, for the entries before any bad one. Writes nothing to the WAL.
+  MergeResult merge_run(EntryRun& run);
+  // L4: returns the first index from first_index to last_index whose entry is bad, or 0.
+  // Precondition: the log has those entries in memory.
+  [[nodiscard]] LogIndex find_bad_entry(LogIndex first_index, LogIndex last_index) const;
+  // Counts and logs a bad entry. source says where the copy is.
+  void report_bad_entry(LogIndex index, std::string_view source) const;
+  // L4: stores the replica's exclusion, and removes the entries from index on, committed or not.
+  // Precondition: the state machine has applied the committed ones before index, and no other.
+  // applied_view is its view.
+  void discard_entries(LogIndex index, View applied_view);
   // Returns true if the commit index has risen.
   bool commit_entries(LogIndex index);
   // V1: verifies the replica if the leader's last view entry has committed and names this boot.
@@ -82,7 +98,9 @@ class RaftState {
   void reset_log(LogIndex index, std::vector<Position> term_starts, View view);
 
   void recover_record(const HardState& record) { hard_state_ = record; }
-  void recover_record(const WalEntries& record);
+  void recover_record(WalEntries record);
+  // Call after the last record.
+  void exclude_if_wal_lacks_entries();
 
   // The live leader of the current term, or None.
   [[nodiscard]] NodeId get_leader_node() const { return leader_node_; }
@@ -145,6 +163,10 @@ class RaftState {
   void record_log_conflict(NodeId leader, Term term) { log_conflicts_[leader] = term; }
 
  private:
+  std::string_view append_entry(Term term, std::string_view prefix, std::string_view suffix = {});
+  // Returns the last index of run, or nothing if a committed entry does not match.
+  std::optional<LogIndex> merge_entries(const EntryRun& run, bool& has_new_entries);
+  void exclude_until_position(Position lost_position);
   void truncate_after(LogIndex index);
   void check_view(const View& view);
 
@@ -170,6 +192,7 @@ class RaftState {
   std::map<Term, NodeId> term_leaders_;  // Of the last view's term, and the latest one.
   BootId leader_boot_id_ = BootId::None;
   TermLeaders logged_leaders_;
+  Position recovery_end_;  // The latest in the WAL from its first bad entry on, if it has one.
 };
 
 }  // namespace tandemkv

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,7 +10,7 @@
 
 namespace tandemkv {
 
-// The first byte of a view entry. Raft reads no other kind of entry.
+// The kind of a view entry. Raft reads no other kind of entry.
 inline constexpr std::uint8_t view_entry_kind = 9;
 
 struct Member {
@@ -58,5 +59,7 @@ struct View {
 
 std::string encode_view_entry(const View& view);
 View decode_view_entry(std::string_view entry);
+// For an entry that comes without its position. Returns nothing if it is bad (L4).
+std::optional<View> verify_view_entry(ShardId shard, std::string_view entry);
 
 }  // namespace tandemkv

@@ -30,6 +30,8 @@ struct HardState {
   std::uint64_t verified_machine_id = 0;  // V10: where the replica was last verified. 0 if unknown.
   // D3: one more than the generation whose cells are diverged, or 0. The store may lack that.
   std::uint64_t diverged_generation_number = 0;
+  // L4: the end of the log before a bad entry was discarded, until the replica is verified again.
+  Position lost_position;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.voted_node, self.voted_boot_id, self.epoch, self.is_excluded,
@@ -39,7 +41,9 @@ struct HardState {
     visit.visit_added(self.is_exclusion_revocable);
     visit.visit_added(self.announced_view);
     visit.visit_added(self.verified_machine_id);
-    visit.visit_added_if(self.diverged_generation_number != 0, self.diverged_generation_number);
+    visit.visit_added_if(self.diverged_generation_number != 0 || self.lost_position.is_set(),
+                         self.diverged_generation_number);
+    visit.visit_added_if(self.lost_position.is_set(), self.lost_position);
   }
 };
 

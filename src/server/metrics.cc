@@ -130,6 +130,8 @@ void add_replication_metrics(MetricList& list, const Node& node) {
   list.add_counter("installed_snapshots_total", "Replicas rebuilt", counters.installed_snapshots);
   list.add_counter("sent_wal_bytes_total", "Sent from the WAL to followers that catch up",
                    counters.sent_wal_bytes);
+  list.add_counter("bad_entries_total", "Received or stored log entries with a wrong checksum",
+                   counters.bad_entries);
   list.add_counter("sent_snapshot_bytes_total", "Sent to rebuild replicas",
                    counters.sent_snapshot_bytes);
 }

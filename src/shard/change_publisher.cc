@@ -158,7 +158,7 @@ bool ChangePublisher::resume_stream(Stream& stream) {
   const auto is_disputed = [&](std::string_view key) {
     return executor_.get_hash_mismatch().may_differ(key);
   };
-  if (stream.sent_index < raft_.get_log().get_base_index() ||
+  if (stream.sent_index < get_unavailable_index() ||
       std::ranges::any_of(stream.keys, is_disputed)) {
     COVER_BRANCH("Z3_gap_reported");
     ++environment_.counters.subscription_gaps;
@@ -332,7 +332,7 @@ std::size_t ChangePublisher::run_slice(std::size_t max_work) {
   std::vector<Stream*> trimmed_streams;
   LogIndex index = published_index_;
   for (const auto& [connection, stream] : lagging_streams_) {
-    if (stream->sent_index < raft_.get_log().get_base_index()) {
+    if (stream->sent_index < get_unavailable_index()) {
       trimmed_streams.push_back(stream);
     } else if (has_output_capacity(*stream, stream->blocked_bytes, pass)) {
       stream->state = StreamState::Replaying;
@@ -343,6 +343,11 @@ std::size_t ChangePublisher::run_slice(std::size_t max_work) {
   // The second term amortizes the loop above.
   const std::size_t pass_work = max_work + 4 * lagging_streams_.size();
   while (index < published_index_ && pass.work <= pass_work) {
+    if (raft_.find_bad_entry(index + 1, index + 1) != 0) [[unlikely]] {
+      bad_index_ = index + 1;
+      raft_.report_bad_entry(bad_index_, "its own log");
+      break;
+    }
     publish_entry(++index, pass);
   }
   for (Stream* stream : streams) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <string_view>
@@ -72,6 +73,10 @@ class ChangePublisher {
   Stream* find_or_reset_stream(ConnectionId connection, const SubscriptionUpdate& update);
   // Returns false if the log lacks entries that the stream needs, which it then skips.
   bool resume_stream(Stream& stream);
+  // A stream that lacks this entry, or an earlier one, has a gap.
+  [[nodiscard]] LogIndex get_unavailable_index() const {
+    return std::max(raft_.get_log().get_base_index(), bad_index_);
+  }
   void add_key(Stream& stream, std::string_view key);
   void remove_subscriber(const Stream& stream, std::string_view key);
   void erase_stream(Stream& stream);
@@ -99,6 +104,7 @@ class ChangePublisher {
   const Term term_;
   Reservation memory_;
   LogIndex published_index_;  // The live streams have every entry up to it.
+  LogIndex bad_index_ = 0;    // L4: the last entry that has changed since its commit.
   LogIndex examined_index_;   // By expedite_new_entries.
   StringMap<absl::btree_map<ConnectionId, Stream*>> subscribers_;  // By key.
   std::map<ConnectionId, Stream> streams_;

@@ -26,6 +26,7 @@ enum class SlowReason : std::uint8_t {
   PendingDependency,
   PendingWrite,
   Time,
+  BadChecksum,
 };
 inline constexpr std::array slow_reason_names = {"none",
                                                  "not_stamped",
@@ -36,7 +37,8 @@ inline constexpr std::array slow_reason_names = {"none",
                                                  "already_resolved",
                                                  "pending_dependency",
                                                  "pending_write",
-                                                 "time"};
+                                                 "time",
+                                                 "bad_checksum"};
 
 struct KeySample {
   std::string key;

@@ -81,23 +81,38 @@ void Replica::handle_events(RaftEvents events) {
     end_snapshot_reception();
   }
   if (events.has_won_election) {
-    CHECK_INVARIANT(cells_.is_ready_to_lead(), "shard={} was won in term={} with deferred effects",
-                    get_shard(), raft.get_term());
-    apply_entries();
-    state_.apply_effect_slice(SIZE_MAX);
-    leader_ = std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_,
-                                            witness_, retention_, integrity_);
+    start_leading();
   }
   if (events.has_committed && (leader_ || has_full_batch())) {
     apply_entries();
   }
-  if (events.can_admit_more) {
+  if (events.can_admit_more && leader_) {
     leader_->admit_requests();
   }
   if (events.has_retired) {
     erase_state();
   }
   announce_leader_change();
+}
+
+void Replica::start_leading() {
+  const RaftState& raft = raft_.get_state();
+  CHECK_INVARIANT(cells_.is_ready_to_lead(), "shard={} was won in term={} with deferred effects",
+                  get_shard(), raft.get_term());
+  apply_entries();
+  if (raft_.get_leader() == nullptr) {
+    return;
+  }
+  // The leader executes on top of the pending entries.
+  if (const LogIndex index =
+          raft.find_bad_entry(raft.get_commit_index() + 1, raft.get_log().get_last_index());
+      index != 0) {
+    discard_bad_entry(index);
+    return;
+  }
+  state_.apply_effect_slice(SIZE_MAX);
+  leader_ = std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_, witness_,
+                                          retention_, integrity_);
 }
 
 void Replica::announce_leader_change() {
@@ -125,10 +140,39 @@ bool Replica::has_full_batch() const {
 void Replica::apply_entries() {
   received_bytes_ = 0;
   state_.apply_entries();
-  if (leader_) {
+  if (const RaftState& raft = raft_.get_state();
+      state_.get_applied_index() < raft.get_commit_index() && !raft.is_frozen()) [[unlikely]] {
+    discard_bad_entry(state_.get_applied_index() + 1);
+  } else if (leader_) {
     leader_->handle_commit();
   }
   trim_log(ShardState::apply_batch_size);
+}
+
+void Replica::discard_bad_entry(LogIndex index) {
+  raft_.get_state().report_bad_entry(index, "its own log");
+  raft_.discard_entries(index, state_.get_committed().get_view());
+  if (leader_) {
+    std::exchange(leader_, nullptr)->interrupt_requests();
+  }
+}
+
+// An intact copy is sent again like a lost one, and one from the WAL was verified when it was sent.
+void Replica::verify_own_entry(LogIndex index) {
+  RaftState& raft = raft_.get_state();
+  if (index <= raft.get_log().get_base_index() || index > raft.get_log().get_last_index() ||
+      raft.find_bad_entry(index, index) == 0) {
+    return;
+  }
+  if (index > state_.get_applied_index()) {
+    discard_bad_entry(index);
+    return;
+  }
+  // Its effects may have reached the cache after the change. The WAL may have an intact copy.
+  COVER_BRANCH("L4_applied_entry_bad");
+  raft.report_bad_entry(index, "its own log");
+  bad_applied_index_ = index;
+  raft.trim_log(std::min(index, state_.get_cached_index()));
 }
 
 std::size_t Replica::run_slice(std::size_t max_work) {
@@ -234,6 +278,13 @@ std::vector<std::uint32_t> Replica::list_live_generations() const {
     return {state_.get_generation(), state_.get_next_generation()};
   }
   return {state_.get_generation()};
+}
+
+void Replica::handle_message(NodeId sender, const AppendReply& message) {
+  handle_events(raft_.handle_message(sender, message));
+  if (message.bad_index != 0 && leader_) [[unlikely]] {
+    verify_own_entry(message.bad_index);
+  }
 }
 
 void Replica::send_shard_info(ConnectionId connection) const {

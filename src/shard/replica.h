@@ -25,6 +25,7 @@ class Replica {
     handle_events(raft_.handle_message(sender, message));
   }
   void handle_message(NodeId sender, const Append& message);
+  void handle_message(NodeId sender, const AppendReply& message);
   void handle_message(NodeId sender, const SnapshotChunk& message);
   void handle_message(NodeId sender, const SnapshotReply& message);
   void handle_message(NodeId sender, const StaleRecord& message);
@@ -43,6 +44,8 @@ class Replica {
                     raft.get_commit_index();
     return has_progress_ && !leader_ && raft.get_leader_node() != NodeId::None;
   }
+  // L4: returns, once, the index of an entry that was found to be bad after its application, or 0.
+  LogIndex take_bad_applied_index() { return std::exchange(bad_applied_index_, 0); }
   void set_placement(std::vector<NodeId> placement);
   // Call after ClusterClock::update_bounds, while samples are requested.
   void handle_time_change();
@@ -86,8 +89,14 @@ class Replica {
  private:
   void handle_events(RaftEvents events);
   void announce_leader_change();
+  void start_leading();
   [[nodiscard]] bool has_full_batch() const;
+  // May end the leadership, if an entry is bad.
   void apply_entries();
+  // L4: a follower has refused the entry at index.
+  void verify_own_entry(LogIndex index);
+  // Precondition: the entry at index is bad, and the committed ones before it are applied.
+  void discard_bad_entry(LogIndex index);
   // Frees the applied entries that every member has, if there are at least min_entry_count.
   void trim_log(LogIndex min_entry_count);
   void erase_state();
@@ -113,6 +122,7 @@ class Replica {
   std::size_t received_bytes_ = 0;  // Of entries, since apply_entries last ran.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
   LogIndex previous_tick_commit_index_ = 0;
+  LogIndex bad_applied_index_ = 0;
   bool has_progress_ = false;  // Between the last two ticks.
   Instant next_report_time_;
   AgeTimer lock_timer_;

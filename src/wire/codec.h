@@ -134,6 +134,8 @@ class Decoder {
     }
   }
 
+  void skip_bytes(std::size_t byte_count) { read_bytes(byte_count); }
+
   [[nodiscard]] bool is_ok() const { return is_ok_; }
   [[nodiscard]] bool is_at_end() const { return cursor_ == end_; }
   [[nodiscard]] std::string_view get_remainder() const {

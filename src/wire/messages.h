@@ -306,6 +306,7 @@ struct ClientRequest {
   // R10: one more than a commit index that the client knew when it sent this attempt, so a fence
   // that is requested afterwards has at least this index. 0 if no fence applies to the attempt.
   LogIndex fence_bound = 0;
+  std::uint32_t checksum = 0;  // S7: of a stamped request from cluster version 4 on, or else 0.
 
   [[nodiscard]] bool is_fenced(LogIndex fence_index) const {
     return fence_bound != 0 && fence_index >= fence_bound;
@@ -322,7 +323,8 @@ struct ClientRequest {
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
     // Most requests have none of these, and stored witness records may lack them.
-    const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || self.fence_bound != 0;
+    const bool has_fence_bound = self.fence_bound != 0 || self.checksum != 0;
+    const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || has_fence_bound;
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
                               self.max_lock_wait_ms != 0 || has_lease_fields;
     visit.visit_added_if(self.settings_version_bound != 0 || has_outcomes,
@@ -330,7 +332,8 @@ struct ClientRequest {
     visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes,
                          self.max_lock_wait_ms);
     visit.visit_added_if(has_lease_fields, self.is_renewed, self.lease_id);
-    visit.visit_added_if(self.fence_bound != 0, self.fence_bound);
+    visit.visit_added_if(has_fence_bound, self.fence_bound);
+    visit.visit_added_if(self.checksum != 0, self.checksum);
   }
 };
 

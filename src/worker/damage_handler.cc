@@ -50,6 +50,18 @@ void DamageHandler::mark_outvoted_replica(Replica& replica) {
                "its state hash differs from that of the other replicas");
 }
 
+void DamageHandler::run_timers() {
+  if (environment_.counters.bad_entries == 0) [[likely]] {
+    return;
+  }
+  for (Replica* const replica : replicas_.get_replicas()) {
+    if (const LogIndex index = replica->take_bad_applied_index(); index != 0) {
+      mark_replica(*replica, CellCondition::Diverged,
+                   fmt::format("its applied entry at index={} has a wrong checksum", index));
+    }
+  }
+}
+
 // An unlogged conflict ends last, so that no crash leaves an outvoted replica without either mark.
 void DamageHandler::apply_verdict(Replica& replica, const ScrubRequest& verdict, std::uint64_t hash,
                                   LogIndex marker_index) {

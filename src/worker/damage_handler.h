@@ -23,6 +23,8 @@ class DamageHandler {
   // hash is that of the replica's present generation at marker_index (D3).
   void apply_verdict(Replica& replica, const ScrubRequest& verdict, std::uint64_t hash,
                      LogIndex marker_index);
+  // L4: marks the replicas that have applied an entry which is bad now. Call once per tick.
+  void run_timers();
   // Restores a divergence that only the WAL has. Precondition: the store accepts batches.
   static void recover_divergence(Replica& replica);
   // Returns true once after metadata was unreadable. The caller then stores its map again.

@@ -7,6 +7,7 @@
 
 #include "common/instrumentation.h"
 #include "common/keys.h"
+#include "raft/entry_checksum.h"
 #include "raft/wal_records.h"
 #include "wal/wal_time.h"
 #include "wire/idempotency_record.h"
@@ -285,8 +286,10 @@ void HistoryReader::scan_slice(Job& job, const WalSlice& slice, const WalBoundar
 
 // Y1. The WAL also has entries that were replaced, that are pending, and that a checkpoint
 // repeated.
-void HistoryReader::scan_run(Job& job, ShardScan& scan, const EntryRun& run, std::int64_t time_ms) {
+void HistoryReader::scan_run(Job& job, ShardScan& scan, EntryRun run, std::int64_t time_ms) {
   LogIndex& next_index = scan.cursor.next_index;
+  // L4: the entries from a bad one on are a gap, for which the reader asks the other replicas.
+  cut_run_at_bad_entry(scan.cursor.shard, run, std::max<LogIndex>(next_index, 1) - 1);
   LogIndex index = run.previous.index;
   for (Decoder decoder(run.entries); scan.is_scanning && !decoder.is_at_end();) {
     std::string_view entry;

@@ -79,7 +79,7 @@ class HistoryReader {
   Instant start_job();
   // wal_end is the durable end from before the read.
   void scan_slice(Job& job, const WalSlice& slice, const WalBoundary& wal_end);
-  void scan_run(Job& job, ShardScan& scan, const EntryRun& run, std::int64_t time_ms);
+  void scan_run(Job& job, ShardScan& scan, EntryRun run, std::int64_t time_ms);
   void add_writes(Job& job, LoggedWrite write, const Entry& entry);
   // For a scan by time that has found no committed entry.
   static void resolve_start_time(ShardScan& scan);

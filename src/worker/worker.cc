@@ -291,6 +291,7 @@ void Worker::start_tick() {
         replicas_.find_replica(item.shard)->get_leader()->wake_waiter(item.waiter_id);
       });
   wal_catch_up_.start_tick();
+  damage_handler_.run_timers();
   scrub_coordinator_.run_timers();
   readability_checker_.run_timers();
   balancer_.run_timers();

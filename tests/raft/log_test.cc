@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "raft/entry_checksum.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -52,9 +53,9 @@ TEST(LogTest, MatchesAModelThroughAppendsTruncationsAndTrims) {
         encode_fields(entries, model.emplace_back(term, entry).second);
       }
       const std::string rest =
-          step % 2 == 0 ? "" : encode_to_string(std::string("!view"), std::string("later"));
+          step % 2 == 0 ? "" : encode_to_string(std::string("~view"), std::string("later"));
       entries.append_bytes(rest);
-      ASSERT_EQ(log.append_entries(term, entries.get_view(), '!'), rest);
+      ASSERT_EQ(log.append_entries(term, entries.get_view(), get_entry_kind("~")), rest);
     } else {
       const std::size_t size = 1 + random() % (choice == 3 ? 40000 : 3000);
       log.append_entry(term,

@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "raft/entry_checksum.h"
 #include "raft/raft.h"
 
 namespace tandemkv {
@@ -14,6 +15,8 @@ namespace {
 using testing::ElementsAre;
 
 const std::vector<NodeId> voters = {NodeId{1}, NodeId{2}, NodeId{3}};
+
+std::string make_opaque_entry(std::string_view body) { return '\1' + std::string(body); }
 
 struct ManualClock final : Clock {
   [[nodiscard]] Instant get_time() const override { return time; }
@@ -145,9 +148,11 @@ struct GroupMember final : VoteRecordSource, CandidateState {
   [[nodiscard]] std::vector<std::string> list_committed_entries() const {
     std::vector<std::string> entries;
     for (LogIndex index = 1; index <= raft.get_state().get_commit_index(); ++index) {
-      entries.emplace_back(raft.get_state().get_log().get_entry(index));
+      if (const std::string_view entry = raft.get_state().get_log().get_entry(index);
+          get_entry_kind(entry) != view_entry_kind) {
+        entries.emplace_back(get_entry_body(entry));
+      }
     }
-    std::erase_if(entries, [](const std::string& entry) { return entry[0] == view_entry_kind; });
     return entries;
   }
 
@@ -201,7 +206,7 @@ class RaftGroupTest : public testing::Test {
 
 TEST_F(RaftGroupTest, CommitsOnceAMajorityHasSynced) {
   members_[1].is_disk_stalled = members_[2].is_disk_stalled = true;
-  get_leader(0)->append_entry("first");
+  get_leader(0)->append_entry(make_opaque_entry("first"));
   run_ticks(5);
   EXPECT_THAT(members_[0].list_committed_entries(), ElementsAre());
   members_[2].is_disk_stalled = false;
@@ -210,14 +215,14 @@ TEST_F(RaftGroupTest, CommitsOnceAMajorityHasSynced) {
 }
 
 TEST_F(RaftGroupTest, ReplacesTheUncommittedEntriesOfAnIsolatedLeader) {
-  get_leader(0)->append_entry("first");
+  get_leader(0)->append_entry(make_opaque_entry("first"));
   run_ticks(5);
   members_[0].is_isolated = true;
-  get_leader(0)->append_entry("lost");
+  get_leader(0)->append_entry(make_opaque_entry("lost"));
   run_ticks(300);
   RaftLeader* const successor = get_leader(1) != nullptr ? get_leader(1) : get_leader(2);
   ASSERT_NE(successor, nullptr);
-  successor->append_entry("second");
+  successor->append_entry(make_opaque_entry("second"));
   members_[0].is_isolated = false;
   run_ticks(100);
   for (const GroupMember& member : members_) {
@@ -266,7 +271,7 @@ TEST_F(RaftGroupTest, ContinuesAfterASnapshotThatTheTrimmedLogNoLongerReaches) {
   FollowerLink& link = *leader.get_progress().find_link(voters[2]);
   const LogIndex snapshot_index = state.get_commit_index();
   link.begin_snapshot();
-  leader.append_entry("during the transfer");
+  leader.append_entry(make_opaque_entry("during the transfer"));
   run_ticks(5);
   state.trim_log(state.get_commit_index());
   link.record_delivered_snapshot(snapshot_index);
@@ -287,7 +292,7 @@ TEST_F(RaftGroupTest, RecoversTheTermOfStoredEntriesThatTheWalHasLost) {
 
 TEST_F(RaftGroupTest, TransferKeepsPendingEntriesAndRaisesTheEpoch) {
   const Epoch old_epoch = get_leader(0)->get_served_epoch();
-  get_leader(0)->append_entry("pending");
+  get_leader(0)->append_entry(make_opaque_entry("pending"));
   ASSERT_TRUE(get_leader(0)->transfer_leadership(voters[2]));
   run_ticks(10);
   EXPECT_EQ(get_leader(0), nullptr);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "tests/simulator/scenario_fixture.h"
 
@@ -57,12 +58,18 @@ class BackpressureScenario : public ScenarioTest {
   }
 
   // Expects that the importer advances in every second, by far fewer than the 200 writes it offers.
+  // Its rate follows the store's batches of 16 writes, so the phase of those batches decides about
+  // one second, and the lower bound of the rate applies to every two.
   void expect_only_importer_to_slow_down() {
-    run_writers(4s);
+    run_writers(3s);
+    std::size_t previous_count = import_count_;
+    run_writers(1s);
     for (int second = 0; second < 6; ++second) {
       const std::size_t old_count = import_count_;
       run_writers(1s);
-      EXPECT_GT(import_count_ - old_count, 10) << "second=" << second;
+      EXPECT_GT(import_count_ - old_count, 5) << "second=" << second;
+      EXPECT_GT(import_count_ - std::exchange(previous_count, old_count), 24)
+          << "second=" << second;
       EXPECT_LT(import_count_ - old_count, 100) << "second=" << second;
     }
     EXPECT_LE(max_player_delay_, 30ms);

@@ -12,13 +12,13 @@ A verdict must then also hold if such replicas count as unconfirmed where they a
 
 **Rejected.** Making that follower unconfirmed, or sending it a snapshot. If it has the only right version, the leader and a copy of the leader would then outvote it.
 
-**Failed attempt.** The first version discounted those that disagree too, so a right replica that had also caught up was outvoted. A model-labelled tester found that with `second_catch_up_during_conflict_outvotes_right_replica.py`.
+**Failed attempt.** The first version discounted those that disagree too, so a right replica that had also caught up was outvoted. A model-labelled tester found that with a script in which the right replica catches up too.
 It also missed the entries that a voter sends to a candidate (F4, `election_during_conflict_copies_wrong_entries.py`). A voter that knows of a conflict now sends none, and stands for election itself.
 
 **Cost.** Such a replica no longer ends the conflict, even if the entries were right; the operator runs `shard rebuild`. Append and ScrubReply have an added field, which earlier releases ignore, so both nodes need 0.3.3.
 The stored mark is a scrub time of -1.
 
-**Still open.** Nothing tells the receiver of an entry whether its sender's copy has changed, short of a checksum from the entry's author, which is another log format.
-So a replica that catches up before any scrub has found the difference still counts (`catch_up_before_scrub_outvotes_right_replica.py` is expected to fail), as does one that crashes between the sync of those entries and that of the mark.
+**The root.** Nothing told the receiver of an entry whether its sender's copy had changed, so a replica that caught up before any scrub still counted (`catch_up_before_scrub_outvotes_right_replica.py`).
+[Checksums from the entry's author](../../protocol/entry-checksums.md) fixed that in cluster version 4.
 
 **Test.** `DamageScenario.ReplicaThatCatchesUpDuringConflictOutvotesNoOther` and `ConflictScenario.VoterSendsNoMissingEntriesToCandidate`.

@@ -1,6 +1,6 @@
 # A snapshot during a conflict replaces the only right replica
 
-Found by a model-labelled tester, with `tests/reproductions/snapshot_during_conflict_erases_right_replica.py`.
+Found by a model-labelled tester, with a script that needed a changed entry to spread, which [entry checksums](../../protocol/entry-checksums.md) now prevent.
 
 **How it showed.** While replicas differed, the right one fell behind the retained log, or had one transient read error. It got a snapshot of the wrong version, and the conflict ended.
 

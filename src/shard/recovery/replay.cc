@@ -8,6 +8,7 @@
 #include "common/instrumentation.h"
 #include "shard/recovery/replay_time.h"
 #include "shard/request/transaction_parts.h"
+#include "wire/request_checksum.h"
 
 namespace tandemkv {
 
@@ -21,14 +22,20 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       progress_(progress) {
   const std::size_t threshold = get_replay_threshold(environment.replica_count);
   // Voters have sent only the records that are stamped with this log's last view entry.
+  // S7: a bad copy counts, since its witness has accepted the request, but only an intact one runs.
   std::map<RequestId, WitnessCopies> copies_by_id;
+  std::map<RequestId, std::size_t> bad_copy_counts;
   std::size_t verified_vote_count = 0;
   std::map<RequestId, std::size_t> verified_copy_counts;
   for (const Vote& vote : votes) {
     verified_vote_count += vote.trust == Trust::Verified ? 1 : 0;
     for (const std::string& encoded_request : vote.witness_records) {
       const auto request = decode_trusted<ClientRequest>(encoded_request);
-      copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
+      if (is_request_intact(request)) {
+        copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
+      } else {
+        ++bad_copy_counts[request.id];
+      }
       verified_copy_counts[request.id] += vote.trust == Trust::Verified ? 1 : 0;
     }
     collect_overlapping_ids(vote);
@@ -56,8 +63,9 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
            (lacks_superquorum && executor.get_hash_mismatch().may_differ(operations_));
   };
   for (const auto& [id, copies] : copies_by_id) {
-    if (copies.size() >= threshold && !is_disputed_and_incomplete(id, copies.front().second)) {
-      requests_.emplace_back(select_replay_copy(copies, threshold));
+    if (copies.size() + bad_copy_counts[id] >= threshold &&
+        !is_disputed_and_incomplete(id, copies.front().second)) {
+      requests_.emplace_back(select_replay_copy(copies, std::min(threshold, copies.size())));
       if (leader_vote != votes.end() && !leader_ids.contains(id)) {
         incomplete_ids_.insert(id);
       }
@@ -74,7 +82,7 @@ void Replay::collect_overlapping_ids(const Vote& vote) {
   for (const std::string& encoded_request : vote.witness_records) {
     const auto request = decode_trusted<ClientRequest>(encoded_request);
     // A restarted witness can also hold records that it had dropped.
-    if (is_logged(request)) {
+    if (is_logged(request) || !is_request_intact(request)) {
       continue;
     }
     decode_trusted_operations(request.operations, operations_);

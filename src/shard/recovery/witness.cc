@@ -6,6 +6,7 @@
 #include "data/footprint.h"
 #include "raft/wal_records.h"
 #include "shard/request/transaction_parts.h"
+#include "wire/request_checksum.h"
 
 namespace tandemkv {
 namespace {
@@ -98,6 +99,9 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   // a later fence (R10).
   if (request.fence_bound != 0 && !environment_.has_cluster_version(4)) {
     return SlowReason::OldView;
+  }
+  if (!is_request_intact(request)) [[unlikely]] {
+    return SlowReason::BadChecksum;
   }
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;

@@ -5,17 +5,19 @@
 #include <algorithm>
 #include <cstdint>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
 #include "common/check.h"
 #include "common/types.h"
 #include "data/effects.h"
+#include "raft/entry_checksum.h"
 #include "raft/view.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
 
-// The comments name the contents of Entry::detail.
+// The comments name the contents of Entry::detail. No kind exceeds entry_kind_mask.
 enum class EntryKind : std::uint8_t {
   // These have a request id.
   CausalWrite = 1,
@@ -50,6 +52,13 @@ struct Entry {
   [[nodiscard]] bool has_request() const { return kind <= EntryKind::Cancel; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind);
+    // Only Raft adds the checksum and verifies it.
+    if constexpr (std::is_same_v<decltype(visit), Decoder&>) {
+      if (to_integer(self.kind) > entry_kind_mask) {
+        self.kind = static_cast<EntryKind>(to_integer(self.kind) & entry_kind_mask);
+        visit.skip_bytes(entry_checksum_bytes);
+      }
+    }
     if (self.has_request()) {
       visit(self.id, self.watermark, self.outcome, self.result);
     }

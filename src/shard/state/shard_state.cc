@@ -28,8 +28,8 @@ std::span<const Entry> ShardState::decode_entries() {
   const bool needs_lookups = versions == nullptr && !cells_.is_deferring();
   PrefetchList& list = environment_.scratch.prefetcher.get_list();
   LogIndex run_end = 0;
-  const std::string_view run =
-      raft_.get_log().get_run(applied_index_ + 1, raft_.get_commit_index(), run_end).entries;
+  const auto [previous, term, run] =
+      raft_.get_log().get_run(applied_index_ + 1, raft_.get_commit_index(), run_end);
   if (cells_.is_deferring()) {
     raft_.get_log().prefetch_headers(run.data(), applied_index_ + 1,
                                      std::min(run_end, applied_index_ + Prefetcher::capacity));
@@ -54,8 +54,11 @@ std::span<const Entry> ShardState::decode_entries() {
     std::string_view bytes;
     decoder(bytes);
     Entry& entry = entries.emplace_back();
-    CHECK_INVARIANT(decode_fields(bytes, entry), "an entry after index={} is malformed",
-                    applied_index_);
+    if (!is_entry_intact(raft_.get_shard(), {term, previous.index + entries.size()}, bytes) ||
+        !decode_fields(bytes, entry)) [[unlikely]] {
+      entries.pop_back();
+      break;
+    }
     committed_.prefetch_client(entry.id.client, list);
     if (entry.kind == EntryKind::Prepare || entry.kind == EntryKind::Decision) {
       committed_.get_locks().prefetch_index(list);
@@ -137,6 +140,9 @@ void ShardState::apply_entries() {
   }
   while (applied_index_ < raft_.get_commit_index()) {
     const std::span<const Entry> entries = decode_entries();
+    if (entries.empty()) [[unlikely]] {
+      break;
+    }
     const bool is_deferred = cells_.is_deferring();
     const auto has_effects = [](const Entry& entry) { return !entry.effects.empty(); };
     if (is_deferred &&

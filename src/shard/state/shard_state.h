@@ -59,7 +59,8 @@ class ShardState {
   // L3: compares this replica's log with that of a reader, who has passed last_read_index in it.
   [[nodiscard]] AnchorMatch match_anchor(const LogAnchor& anchor, LogIndex last_read_index) const;
 
-  // Applies the committed entries, and drops the witness records that they resolve.
+  // Applies the committed entries up to any bad one (L4), and drops the witness records that they
+  // resolve.
   void apply_entries();
   // Returns the work that was done.
   std::size_t apply_effect_slice(std::size_t max_work);
@@ -96,7 +97,8 @@ class ShardState {
  private:
   // Replaces the log and the committed state. Keeps the hard state and undropped witness records.
   void install_metadata(const ShardMetadata& metadata);
-  // Returns some of the unapplied committed entries, and prefetches their cells.
+  // Returns some of the unapplied committed entries, and prefetches their cells. Returns none if
+  // the first is bad.
   std::span<const Entry> decode_entries();
   void apply_entry(const Entry& entry, bool is_deferred);
   void advance_cached_index();

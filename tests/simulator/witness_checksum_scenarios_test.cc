@@ -1,0 +1,71 @@
+// S7: a witness whose memory changes a request does not change the replayed write.
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+class WitnessChecksumScenario : public ScenarioTest {
+ protected:
+  static std::string change_owner(std::string_view bytes, char first_digit) {
+    std::string changed_bytes(bytes);
+    changed_bytes.at(changed_bytes.find("player:42") + std::string_view("player:").size()) =
+        first_digit;
+    return changed_bytes;
+  }
+
+  // Exactly two of the three votes have the record, and one of them has it with first_digit.
+  void expect_intact_replay(char first_digit) {
+    start_cluster();
+    const std::vector<SimulatedNode*> followers = get_followers();
+    filter_requests(FilterAction::Drop, RequestKind::Witness, followers[2]);
+    ASSERT_TRUE(
+        complete_unlogged_write(make_set(Consistency::Strong, "owner", "player:42")).is_ok());
+    wait_for_leader().stop_process(Failure::PowerLoss);
+    followers[3]->stop_process(Failure::PowerLoss);
+    run_for(1ms);
+    get_network().end_faults();
+    restrict_elections(followers[0]);
+    std::string changed_record;
+    rewrite_messages<VoteReply>([&](VoteReply& vote) {
+      if (vote.witness_records.empty()) {
+        return false;
+      }
+      vote.witness_records[0] = changed_record = change_owner(vote.witness_records[0], first_digit);
+      return true;
+    });
+
+    EXPECT_EQ(read_value("owner"), "player:42");
+    EXPECT_FALSE(changed_record.empty());
+    get_network().end_faults();
+  }
+};
+
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideLowerOne) { expect_intact_replay('0'); }
+
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideHigherOne) { expect_intact_replay('9'); }
+
+TEST_F(WitnessChecksumScenario, RejectsChangedRequest) {
+  start_cluster();
+  const TestSession session = open_session();
+  std::string changed_operations;
+  rewrite_messages<ClientRequest>([&](ClientRequest& request) {
+    if (request.kind != RequestKind::Witness) {
+      return false;
+    }
+    request.operations = changed_operations = change_owner(request.operations, '9');
+    return true;
+  });
+  const auto rejection_count = count_messages<ClientReply>(
+      [](const Envelope&, const ClientReply& reply) { return reply.kind == ReplyKind::Rejected; });
+
+  ASSERT_TRUE(
+      execute_request(session, make_set(Consistency::Strong, "owner", "player:42")).is_ok());
+  run_for(10ms);
+  get_network().end_faults();
+
+  EXPECT_EQ(*rejection_count, 4);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
