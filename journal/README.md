@@ -31,6 +31,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 
 ## Storage and memory
 
+- [erasure](storage/erasure.md): Removing deleted values from every file
 - [wal-io](storage/wal-io.md): How the WAL reaches the disk, and how it detects damage
 - [record-store](storage/record-store.md): The CPU cost of writing checkpoints to RocksDB
 - [table-store](storage/table-store.md): The store that replaced RocksDB, bytes written per operation, and the time of a restart

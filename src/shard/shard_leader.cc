@@ -31,7 +31,7 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
                publisher_->handle_request(attempt.connection, attempt.request);
              }),
       maintenance_(environment, raft, executor_),
-      expiry_scanner_(environment, raft.get_shard(), executor_),
+      expiry_scanner_(environment, raft, state, executor_),
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state, integrity),
       unreplayed_(raft, leader, executor_, replies_, gate_),

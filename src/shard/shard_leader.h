@@ -60,6 +60,7 @@ class ShardLeader {
   // Replaces the shard's mismatch. Precondition: the leader serves, at cluster version 4.
   void append_hash_mismatch(const HashMismatch& mismatch);
 
+  [[nodiscard]] const ExpiryScanner& get_expiry_scanner() const { return expiry_scanner_; }
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
   [[nodiscard]] std::size_t get_unreplayed_count() const { return unreplayed_.get_count(); }
   [[nodiscard]] SnapshotTransfers& get_snapshot_transfers() { return snapshot_transfers_; }

@@ -101,6 +101,12 @@ class RecordStore {
   virtual void set_urgent(bool /*is_urgent*/) {}
   // Freezes range after all earlier batches and before all later ones.
   virtual void open_snapshot(KeyRange range, SnapshotCallback callback) = 0;
+  // Replaces every file, so that none has a value that the earlier batches have overwritten or
+  // deleted. A later call drops the callback of an unfinished one. A store without files only waits
+  // for those batches.
+  virtual void rewrite_files(std::function<void()> callback) {
+    write_batch({}, std::move(callback));
+  }
   // Estimates the disk space of one generation. Does not block.
   [[nodiscard]] virtual std::uint64_t count_group_bytes(
       std::string_view generation_prefix) const = 0;

@@ -132,7 +132,8 @@ void SegmentPool::start_recycling() {
   for (auto first = segments_.begin();
        first->first < std::min(start_.segment, first_retained_segment_);
        first = segments_.erase(first)) {
-    if (expected_spare_bytes < target_bytes && first->second >= min_segment_bytes_ &&
+    if (first->first >= first_recyclable_segment_ && expected_spare_bytes < target_bytes &&
+        first->second >= min_segment_bytes_ &&
         first->second <= std::max(max_spare_bytes_, min_segment_bytes_)) {
       expected_spare_bytes += first->second;
       renames.emplace_back(first->first, next_segment_);

@@ -34,6 +34,11 @@ class SegmentPool {
   void release_before(WalPosition start);
   // Keeps the released segments from first_segment on.
   void retain_segments(SegmentNumber first_segment);
+  // See Wal for these two.
+  SegmentNumber retire_segments() { return first_recyclable_segment_ = next_segment_; }
+  [[nodiscard]] bool has_retired_segments() const {
+    return is_job_running_ || segments_.begin()->first < first_recyclable_segment_;
+  }
   void limit_spare_bytes(std::uint64_t byte_count);
   // Starts a background job if one is needed. blocked_bytes is the size of a batch that does not
   // fit in the spare space, or 0.
@@ -54,6 +59,7 @@ class SegmentPool {
   SegmentMap segments_;  // Without those that the running job changes.
   SegmentNumber next_segment_ = 1;
   SegmentNumber first_retained_segment_ = UINT32_MAX;
+  SegmentNumber first_recyclable_segment_ = 0;
   WalPosition start_;
   WalPosition end_;
   std::uint64_t live_bytes_ = 0;

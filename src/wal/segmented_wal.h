@@ -38,6 +38,8 @@ class SegmentedWal final : public Wal {
     return pool_.count_bytes(start, durable_end_.position);
   }
   void retain_segments(WalPosition start) override;
+  SegmentNumber retire_segments() override { return pool_.retire_segments(); }
+  [[nodiscard]] bool has_retired_segments() const override { return pool_.has_retired_segments(); }
   void read_slice(const WalBoundary& start, std::size_t max_bytes,
                   std::function<void(const WalSlice&)> callback) override;
 

@@ -89,6 +89,11 @@ class Wal {
   [[nodiscard]] virtual std::uint64_t count_bytes_from(WalPosition start) const = 0;
   // Keeps the segments from start on although they are released. Replaces the previous call.
   virtual void retain_segments(WalPosition start) = 0;
+  // From now on, the present segments are deleted instead of recycled. Returns the number of the
+  // first that is not among them.
+  virtual SegmentNumber retire_segments() = 0;
+  // True until the files of those segments are gone.
+  [[nodiscard]] virtual bool has_retired_segments() const = 0;
   // Reads about max_bytes of durable batches beside the event loop. A failed read does not stop the
   // process. Precondition: start precedes the durable end.
   virtual void read_slice(const WalBoundary& start, std::size_t max_bytes,

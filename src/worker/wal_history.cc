@@ -82,6 +82,14 @@ void WalHistory::discard_through(WalPosition position) {
                 [&](const WalIndexEntry& entry) { return entry.boundary.position <= position; });
 }
 
+void WalHistory::discard_segments(SegmentNumber first_segment) {
+  if (std::ranges::none_of(replicas_.get_replicas(), [](const Replica* replica) {
+        return needs_unlimited_retention(*replica);
+      })) {
+    discard_through({first_segment - 1, UINT32_MAX});
+  }
+}
+
 void WalHistory::release_segments(std::uint64_t max_bytes) {
   while (!index_.empty() && wal_.count_bytes_from(index_.front().boundary.position) > max_bytes) {
     index_.erase(index_.begin());

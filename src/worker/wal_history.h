@@ -48,6 +48,8 @@ class WalHistory final : public RetainedWal {
     const auto entry = std::ranges::upper_bound(index_, 0, {}, &WalIndexEntry::time_ms);
     return entry == index_.end() ? 0 : clock_.get_history_time_ms() - entry->time_ms;
   }
+  // Gives up the segments before first_segment, unless no snapshot could replace their entries.
+  void discard_segments(SegmentNumber first_segment);
   // The WAL cannot be read beyond position.
   void discard_through(WalPosition position);
 

@@ -3,6 +3,7 @@
 #include "worker/checkpointer.h"
 #include "worker/damage_handler.h"
 #include "worker/disk_limiter.h"
+#include "worker/file_purger.h"
 #include "worker/history_reader.h"
 #include "worker/leader_balancer.h"
 #include "worker/readability_checker.h"
@@ -91,6 +92,7 @@ class Worker {
   [[nodiscard]] LeaderBalancer& get_balancer() { return balancer_; }
   [[nodiscard]] HistoryReader& get_history_reader() { return history_reader_; }
   [[nodiscard]] const WalHistory& get_wal_history() const { return wal_history_; }
+  [[nodiscard]] FilePurger& get_file_purger() { return file_purger_; }
   [[nodiscard]] ShardFreezer& get_freezer() { return freezer_; }
   [[nodiscard]] DamageHandler& get_damage_handler() { return damage_handler_; }
   [[nodiscard]] DiskLimiter& get_disk_limiter() { return disk_limiter_; }
@@ -143,6 +145,7 @@ class Worker {
   ScrubWorker scrub_worker_;
   ScrubCoordinator scrub_coordinator_;
   ReadabilityChecker readability_checker_{environment_, replicas_};
+  FilePurger file_purger_{environment_, wal_, wal_history_};
   LeaderBalancer balancer_{environment_, replicas_};
   // These two keep their capacity between calls.
   std::vector<ShardId> shards_;

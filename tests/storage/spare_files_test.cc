@@ -48,6 +48,16 @@ TEST_F(SpareFilesTest, ReusesLargestFileThatFitsAndDeletesOldestBeyondLimit) {
   EXPECT_TRUE(exists(get_path("d")) && exists(get_path("new")));
 }
 
+TEST_F(SpareFilesTest, ReusesNoFileDuringRewrite) {
+  create_file("old", mebibyte);
+  spare_files_.add_file("old");
+  for (const bool is_reusable : {false, true}) {
+    spare_files_.set_reusable(is_reusable);
+    spare_files_.reuse_file("new", mebibyte);
+    EXPECT_EQ(exists(get_path("new")), is_reusable);
+  }
+}
+
 TEST_F(SpareFilesTest, LeavesContentsOfSecondLink) {
   create_file("linked", 9 * mebibyte);
   create_hard_link(get_path("linked"), get_path("copy"));

@@ -94,6 +94,45 @@ TEST_F(StoreShapeTest, SortedBatchesAreNotRewrittenAndLoadTakesOneRead) {
   EXPECT_EQ(count_reads_per_load(), 1);
 }
 
+// The secret is a name, so its deletion and the catalog have it too. The batches during the rewrite
+// form a tier with the run of that deletion.
+TEST_F(StoreShapeTest, RewriteLeavesNoFileWithDeletedValue) {
+  store_.start_writing();
+  load_records();
+  const std::string secret = make_random_bytes(random_, 32);
+  const std::string key = get_prefix(record_count - 1) + secret;
+  const auto count_copies = [&] {
+    StoreDirectory& directory = *store_.files.directory;
+    return std::ranges::count_if(directory.list_files(), [&](const std::string& name) {
+      std::unique_ptr<StoreFile> file;
+      EXPECT_FALSE(directory.open_file(name, FileMode::Read, file));
+      std::string bytes(file->get_size(), '\0');
+      std::span<char> buffer = bytes;
+      EXPECT_FALSE(file->read_bytes(0, buffer));
+      return bytes.find(secret) != std::string::npos;
+    });
+  };
+  ASSERT_TRUE(writer_.write_batch(make_batch({{key, "1"}})));
+  ASSERT_TRUE(writer_.write_batch(make_batch({{key, ""}})));
+  ASSERT_GT(count_copies(), 0);
+
+  SpareFiles& spare_files = store_.files.spare_files;
+  spare_files.set_reusable(false);
+  store_.start_rewrite();
+  for (std::size_t step = 0; !store_.finish_rewrite(); ++step) {
+    for (std::size_t run = 0; step == 10 && run < 2 * min_tier_run_count; ++run) {
+      ASSERT_TRUE(writer_.write_batch(make_batch({{get_prefix(0) + "profile", "2"}})));
+    }
+    if (std::optional<MergePlan> plan = store_.plan_merge()) {
+      merger_.commit_step(merger_.write_step(std::move(*plan)));
+    } else {
+      spare_files.delete_excess(0);
+    }
+  }
+  EXPECT_EQ(count_copies(), 0);
+  EXPECT_GE(count_reads_per_load(), 1);
+}
+
 TEST_F(StoreShapeTest, OnlyLoadsOfVeryLargeValuesWaitForEachOther) {
   store_.start_writing();
   const std::string result(10 * mebibyte, 'x');

@@ -11,6 +11,7 @@
 #include "cluster/founder_hosts.h"
 #include "common/keys.h"
 #include "node/admin/command_policy.h"
+#include "node/admin/purge_commands.h"
 #include "node/admin/report_builder.h"
 
 namespace tandemkv {
@@ -199,6 +200,7 @@ AdminService::AdminService(Node& node)
   node.get_connections().set_admin_handlers(
       std::bind_front(&AdminService::handle_request, this),
       std::bind_front(&SnapshotService::handle_close, &snapshot_service_));
+  add_purge_commands(node, handlers_);
   add_command("read_changes", std::bind_front(read_changes, std::ref(node)));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
   add_command("get_identity", [&node](const Json& arguments, const AdminResponder& responder) {

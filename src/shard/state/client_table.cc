@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <span>
 
 namespace tandemkv {
 namespace {
@@ -205,6 +206,29 @@ bool ClientTable::has_idle_client(LogIndex index) const {
   return std::ranges::any_of(clients_.get_slots(), [&](const Client& client) {
     return client.is_used() && client.last_index <= index;
   });
+}
+
+bool ClientTable::has_result_through(LogIndex index) const {
+  bool has_result = false;
+  const auto add_result = [&](LogIndex result_index, std::string_view result) {
+    has_result |= result_index <= index && !result.empty();
+  };
+  for (const Client& client : clients_.get_slots()) {
+    if (client.is_used()) {
+      client.visit_packed([&](std::uint64_t, PackedHeader header, std::string_view result) {
+        add_result(header.index, result);
+      });
+    }
+  }
+  for (const auto& [id, list] : lists_) {
+    for (const Completion& completion : std::span(list.completions).subspan(list.first_live)) {
+      add_result(completion.index, completion.result);
+    }
+    for (const auto& [sequence, completion] : list.late_completions) {
+      add_result(completion.index, completion.result);
+    }
+  }
+  return has_result;
 }
 
 std::optional<std::size_t> ClientTable::count_completions(const ClientId& id,

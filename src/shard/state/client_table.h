@@ -58,6 +58,8 @@ class ClientTable {
   [[nodiscard]] RequestLookup find_request(const RequestId& id) const;
   // True if some client has no entry after index.
   [[nodiscard]] bool has_idle_client(LogIndex index) const;
+  // True if a completion up to index has a result that is not empty.
+  [[nodiscard]] bool has_result_through(LogIndex index) const;
   // Counts those that the client would keep after watermark. Returns nothing for an unknown client.
   [[nodiscard]] std::optional<std::size_t> count_completions(const ClientId& id,
                                                              std::uint64_t watermark) const;

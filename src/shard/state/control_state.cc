@@ -155,6 +155,15 @@ void ControlState::discard_kept_result(const RequestId& id, FreedResults freed_r
   }
 }
 
+bool ControlState::has_values_through(LogIndex index) const {
+  return clients_.has_result_through(index) ||
+         std::ranges::any_of(
+             kept_results_,
+             [&](const auto& item) { return item.second.completion.index <= index; }) ||
+         std::ranges::any_of(locks_.get_items(),
+                             [&](const auto& item) { return item.second.index <= index; });
+}
+
 const KeptResult* ControlState::find_kept_result(const RequestId& id) const {
   const auto item = kept_results_.find(id);
   return item != kept_results_.end() ? &item->second : nullptr;

@@ -69,6 +69,8 @@ class ControlState {
     return clients_.has_idle_client(index);
   }
 
+  // True if a completion, kept result or lock still has values of an entry up to index.
+  [[nodiscard]] bool has_values_through(LogIndex index) const;
   [[nodiscard]] std::size_t get_client_count() const { return clients_.get_client_count(); }
   // Counts those that the client would keep after watermark. Returns nothing for an unknown client.
   [[nodiscard]] std::optional<std::size_t> count_completions(const ClientId& id,

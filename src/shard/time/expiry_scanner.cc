@@ -88,6 +88,11 @@ void ExpiryScanner::finish_check(const Record& record) {
 }
 
 void ExpiryScanner::start_scan() {
+  if (next_scan_key_.empty()) {
+    round_.last_index = log_.get_last_index();
+    finished_round_ = std::exchange(round_, {state_.get_checkpoint_index(),
+                                             environment_.cluster_clock.get_bounds().earliest_ms});
+  }
   is_reading_ = true;
   environment_.work_scheduler.charge_activity(Activity::Expiry, records_per_scan);
   KeyRange range = get_prefix_range(executor_.get_cache().get_generation_prefix() + expiry_section);
@@ -112,6 +117,7 @@ void ExpiryScanner::start_scan() {
 // A scan fails if it starts before the end of the damage. Each probe sets the next bit of the key,
 // and keeps it if it fails. The records of the failed scan expire only when they are accessed.
 void ExpiryScanner::continue_damage_search(bool is_readable, std::string scan_key) {
+  round_ = {};  // It skips some records.
   DamageSearch& search = damage_search_ ? *damage_search_ : damage_search_.emplace(DamageSearch{});
   const auto flip_bit = [&](std::size_t index) {
     char& byte = search.probe_key[index / 8];

@@ -16,8 +16,21 @@ namespace tandemkv {
 // space. It cycles through the store's expiry index, the faster the more of that has expired.
 class ExpiryScanner {
  public:
-  ExpiryScanner(const ShardEnvironment& environment, ShardId shard, Executor& executor)
-      : environment_(environment), shard_(shard), executor_(executor) {}
+  // One pass through the index. It deletes each record whose deadline an entry up to stored_index
+  // has set, and which had expired at start_time_ms. The log then ends at last_index.
+  struct Round {
+    LogIndex stored_index = 0;
+    std::int64_t start_time_ms = 0;
+    LogIndex last_index = 0;
+  };
+
+  ExpiryScanner(const ShardEnvironment& environment, const RaftState& raft, const ShardState& state,
+                Executor& executor)
+      : environment_(environment),
+        shard_(raft.get_shard()),
+        log_(raft.get_log()),
+        state_(state),
+        executor_(executor) {}
   ExpiryScanner(const ExpiryScanner&) = delete;
   ExpiryScanner& operator=(const ExpiryScanner&) = delete;
 
@@ -25,6 +38,8 @@ class ExpiryScanner {
   [[nodiscard]] bool is_due() const;
   // Returns the work that was done.
   std::size_t run_slice(std::size_t max_work);
+
+  [[nodiscard]] const Round& get_finished_round() const { return finished_round_; }
 
   // Z7: from time_ms on, checks the record before all others, and again at each deadline that it
   // then finds. Replaces an earlier call for key.
@@ -53,7 +68,11 @@ class ExpiryScanner {
 
   const ShardEnvironment& environment_;
   const ShardId shard_;
+  const Log& log_;
+  const ShardState& state_;
   Executor& executor_;
+  Round round_;
+  Round finished_round_;
   bool is_reading_ = false;
   Instant next_scan_time_;
   std::string next_scan_key_;

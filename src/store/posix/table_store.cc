@@ -113,6 +113,11 @@ class TableStore final : public RecordStore {
     });
   }
 
+  void rewrite_files(std::function<void()> callback) override {
+    write_threads_->rewrite_files(
+        [this, callback = std::move(callback)]() mutable { post_callback(std::move(callback)); });
+  }
+
   [[nodiscard]] std::uint64_t count_group_bytes(std::string_view generation_prefix) const override {
     const std::shared_ptr<const GroupList> groups = store_->catalog.get_groups();
     const KeyGroup* const group = find_group(*groups, generation_prefix);

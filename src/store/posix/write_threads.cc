@@ -68,6 +68,22 @@ void WriteThreads::submit_batch(StoreBatch batch, std::function<void()> callback
   condition_.notify_all();
 }
 
+// A batch that has already taken a spare file ends before the rewrite lists the tables.
+void WriteThreads::rewrite_files(std::function<void()> callback) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++queued_rewrite_count_;
+    store_.files.spare_files.set_reusable(false);
+  }
+  submit_batch({}, [this, callback = std::move(callback)]() mutable {
+    const std::lock_guard lock(mutex_);
+    --queued_rewrite_count_;
+    next_rewrite_callback_ = std::move(callback);
+    has_new_work_ = true;
+    condition_.notify_all();
+  });
+}
+
 void WriteThreads::run_batches() {
   pthread_setname_np(pthread_self(), "store-write");
   set_thread_nice_value(background_nice_value);
@@ -223,6 +239,7 @@ void WriteThreads::run_merges() {
     relaxed_bytes_per_second_ = std::max(
         min_merge_bytes_per_second, min_store_share_per_second * static_cast<double>(store_bytes));
     const bool has_more_files = delete_unused_files(store_bytes);
+    continue_rewrite();
     const bool has_more_indexes = preloader.preload_tables();
     if (steady_clock::now() >= damage_retry_time_) {
       damage_retry_time_ = Time::max();
@@ -263,6 +280,7 @@ bool WriteThreads::delete_unused_files(std::uint64_t store_bytes) {
   const bool has_space = disk.get_condition() == DiskCondition::Ample;
   std::unique_lock lock(mutex_);
   const bool keeps_spares = has_space && !is_batch_out_of_space_ &&
+                            store_.files.spare_files.is_reusable() &&
                             steady_clock::now() < write_time_ + spare_file_lifetime;
   lock.unlock();
   const std::uint64_t max_spare_bytes =
@@ -276,6 +294,22 @@ bool WriteThreads::delete_unused_files(std::uint64_t store_bytes) {
     pace_merge(byte_count, has_space ? deletion_pressure : max_pressure, 0s);
   }
   return true;
+}
+
+void WriteThreads::continue_rewrite() {
+  std::unique_lock lock(mutex_);
+  std::function<void()> new_callback = std::exchange(next_rewrite_callback_, nullptr);
+  lock.unlock();
+  if (new_callback) {
+    rewrite_callback_ = std::move(new_callback);
+    store_.start_rewrite();
+  }
+  if (rewrite_callback_ && store_.finish_rewrite()) {
+    lock.lock();
+    store_.files.spare_files.set_reusable(queued_rewrite_count_ == 0 && !next_rewrite_callback_);
+    lock.unlock();
+    std::exchange(rewrite_callback_, nullptr)();
+  }
 }
 
 void WriteThreads::run_merge_step(MergePlan plan) {

@@ -30,6 +30,8 @@ class WriteThreads {
 
   // callback is called in a thread, once batch is durable and before the next one starts.
   void submit_batch(StoreBatch batch, std::function<void()> callback);
+  // See RecordStore::rewrite_files. callback is called in a thread.
+  void rewrite_files(std::function<void()> callback);
   // See RecordStore::set_urgent.
   void set_urgent(bool is_urgent);
 
@@ -55,6 +57,7 @@ class WriteThreads {
   bool should_merge(const MergePlan& plan);
   // Returns true if more remain.
   bool delete_unused_files(std::uint64_t store_bytes);
+  void continue_rewrite();
   void run_merge_step(MergePlan plan);
   void pace_merge(std::size_t byte_count, double min_pressure, Seconds min_pause);
 
@@ -82,6 +85,7 @@ class WriteThreads {
   Time damage_retry_time_ = Time::max();
   std::chrono::seconds damage_retry_delay_{1};
   std::set<std::string> reported_errors_;
+  std::function<void()> rewrite_callback_;  // Null unless a rewrite is in progress.
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;
@@ -97,7 +101,9 @@ class WriteThreads {
   bool is_batch_waiting_ = false;  // For merges or for space.
   bool is_batch_out_of_space_ = false;
   bool is_urgent_ = false;
-  bool has_new_work_ = false;  // For the merge thread.
+  bool has_new_work_ = false;                    // For the merge thread.
+  std::size_t queued_rewrite_count_ = 0;         // Those that wait for the batches before them.
+  std::function<void()> next_rewrite_callback_;  // Of the last that has left that queue.
   std::thread batch_thread_;
   std::thread merge_thread_;
 };

@@ -152,13 +152,14 @@ class GroupPlanner {
     return group_->runs.front()->number >= progress_.first_mergeable_run;
   }
 
-  // Passes each due merge of a tier to offer_plan, with its preference.
-  void plan_tiers(const auto& offer_plan) const {
+  // Passes each due merge of a tier from first_run on to offer_plan, with its preference.
+  void plan_tiers(const auto& offer_plan, RunNumber first_run) const {
     const double count_pressure =
         2 * static_cast<double>(group_->runs.size()) / max_relaxed_run_count - 2;
-    RunNumber first_free_run = progress_.first_mergeable_run;
+    RunNumber first_free_run = std::max(progress_.first_mergeable_run, first_run);
     for (const Tier& tier : progress_.unfinished_tiers) {
-      if (auto plan = plan_tier(tier, count_pressure)) {
+      if (auto plan =
+              tier.first_run >= first_run ? plan_tier(tier, count_pressure) : std::nullopt) {
         offer_plan(std::move(plan), unfinished_tier_preference);
         first_free_run = tier.last_run + 1;
       }
@@ -176,6 +177,14 @@ class GroupPlanner {
       return tier.first_run <= all_runs.first_run && plan_tier(tier, 0);
     });
     return can_sweep() && !has_started ? plan_tier(all_runs, 0) : std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<MergePlan> plan_rewrite(const std::string& first_key) const {
+    Region region = group_->get_region();
+    region.first_key = first_key;
+    return can_sweep() && first_key < region.end_key
+               ? make_plan(MergeKind::Rewrite, std::move(region), cleanup_pressure)
+               : std::nullopt;
   }
 
   // Continues with the next intervals whose SpaceEstimate is_due. Going round in key order lets
@@ -340,8 +349,13 @@ std::optional<MergePlan> MergePlanner::plan_merge(const GroupList& groups, const
     const SpaceEstimate& space = planner.get_space();
     total_bytes += space.total;
     garbage_bytes += planner.can_sweep() ? space.garbage : 0;
-    planner.plan_tiers(offer_plan);
-    if (has_deletions(space)) {
+    // The merge of a tier could copy a deleted name into a table that also has keys which the
+    // rewrite has passed. That file would outlast the rewrite.
+    const bool is_rewritten = rewrite_ && rewrite_->group == group->prefix;
+    planner.plan_tiers(offer_plan, is_rewritten ? rewrite_->last_run + 1 : 0);
+    if (is_rewritten) {
+      offer_plan(planner.plan_rewrite(rewrite_->first_key), 0);
+    } else if (has_deletions(space)) {
       // It starts before any sweep can lower that share.
       offer_plan(planner.plan_full_merge(cleanup_pressure), INFINITY);
     }
@@ -395,6 +409,10 @@ std::optional<MergePlan> MergePlanner::plan_merge(const GroupList& groups, const
 
 void MergePlanner::record_step(const MergePlan& plan, const std::string& end_key) {
   const Region& region = plan.region;
+  if (plan.kind == MergeKind::Rewrite) {
+    rewrite_->first_key = end_key < region.end_key ? end_key : get_group_end(region.group);
+    return;
+  }
   GroupProgress& progress = progress_[region.group];
   if (plan.kind != MergeKind::Tier) {
     (plan.kind == MergeKind::Sweep ? progress.sweep_key : progress.cleanup_key) =
@@ -413,6 +431,29 @@ void MergePlanner::record_step(const MergePlan& plan, const std::string& end_key
     tiers.insert(tier, {region.first_run, region.last_run,
                         std::min(plan.pressure, max_unfinished_tier_pressure)});
   }
+}
+
+void MergePlanner::start_rewrite(const GroupList& groups) {
+  rewrite_.reset();
+  unrewritten_groups_.clear();
+  for (const auto& group : groups) {
+    unrewritten_groups_.push_back(group->prefix);
+  }
+}
+
+bool MergePlanner::advance_rewrite(const GroupList& groups) {
+  if (rewrite_) {
+    const KeyGroup* const group = find_group(groups, rewrite_->group);
+    if (group == nullptr || rewrite_->first_key >= group->get_region().end_key) {
+      rewrite_.reset();
+    }
+  }
+  for (; !rewrite_ && !unrewritten_groups_.empty(); unrewritten_groups_.pop_back()) {
+    if (const KeyGroup* const group = find_group(groups, unrewritten_groups_.back())) {
+      rewrite_ = group->get_region();
+    }
+  }
+  return rewrite_.has_value();
 }
 
 void MergePlanner::record_damage(const MergePlan& plan) {

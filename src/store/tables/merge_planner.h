@@ -26,6 +26,7 @@ enum class MergeKind : std::uint8_t {
   Tier,     // Merges runs of similar size, to bound their number.
   Sweep,    // Merges all runs of a group, to remove garbage.
   Cleanup,  // A sweep of particular key ranges, which leaves the position of that round alone.
+  Rewrite,  // A sweep of all keys, however little garbage they have.
 };
 
 // A merge moves the entries of a region to its first run. It proceeds in steps of one table.
@@ -72,11 +73,17 @@ class MergePlanner {
   void record_damage(const MergePlan& plan);
   // Ends those exclusions, since the errors may have been transient.
   void retry_damaged_runs();
+  // From now on, it also plans to merge all runs of each of groups, from its first key to its last.
+  void start_rewrite(const GroupList& groups);
+  // Call between steps. Returns false once no group is left.
+  bool advance_rewrite(const GroupList& groups);
   void forget_group(const std::string& prefix) { progress_.erase(prefix); }
 
  private:
   const StoreSizes sizes_;
   std::map<std::string, GroupProgress> progress_;
+  std::vector<std::string> unrewritten_groups_;  // Without the one that is being rewritten.
+  std::optional<Region> rewrite_;  // What remains of that. Its last_run was the last at the start.
 };
 
 }  // namespace tandemkv

@@ -42,6 +42,22 @@ std::uint64_t OpenedStore::get_table_bytes() const {
                                    files.directory->get_disk_budget());
 }
 
+void OpenedStore::start_rewrite() {
+  const auto lock = catalog.lock_changes();
+  planner.start_rewrite(*catalog.get_groups());
+}
+
+// The catalog has the first and the last key of each table that it has listed.
+bool OpenedStore::finish_rewrite() {
+  const auto lock = catalog.lock_changes();
+  if (planner.advance_rewrite(*catalog.get_groups())) {
+    return false;
+  }
+  catalog.release_unused_files();
+  return catalog.get_pinned_bytes() == 0 && files.spare_files.get_total_bytes() == 0 &&
+         catalog.write_state();
+}
+
 void OpenedStore::mark_unreadable(const std::string& group) {
   const FileNumber file = files.next_file++;
   const Region region{.group = group, .first_key = group, .end_key = get_group_end(group)};

@@ -25,6 +25,10 @@ struct OpenedStore {
   // These two are thread-safe.
   [[nodiscard]] std::optional<MergePlan> plan_merge();
   [[nodiscard]] std::uint64_t get_table_bytes() const;
+  // These two are for the thread that merges, between its steps. The second returns true once no
+  // file from before the first is left.
+  void start_rewrite();
+  [[nodiscard]] bool finish_rewrite();
   // Replaces the keys of group with a table that has no file, so that every read of them fails.
   void mark_unreadable(const std::string& group);
 

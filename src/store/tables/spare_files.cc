@@ -23,7 +23,7 @@ void SpareFiles::reuse_file(const std::string& new_name, std::uint64_t expected_
   };
   const std::lock_guard lock(mutex_);
   const auto file = std::ranges::max_element(files_, {}, get_usable_bytes);
-  if (file != files_.end() && get_usable_bytes(*file) > 0 &&
+  if (is_reusable_ && file != files_.end() && get_usable_bytes(*file) > 0 &&
       !directory_.rename_file(file->name, new_name)) {
     total_bytes_ -= file->byte_count;
     files_.erase(file);

@@ -28,6 +28,9 @@ class SpareFiles {
   void reuse_file(const std::string& new_name, std::uint64_t expected_bytes);
   // Frees one step of the oldest files, if all exceed max_bytes. Returns the size of that step.
   std::uint64_t delete_excess(std::uint64_t max_bytes);
+  // A new file keeps the old contents beyond its end, which a rewrite of the store must remove.
+  void set_reusable(bool is_reusable) { is_reusable_ = is_reusable; }
+  [[nodiscard]] bool is_reusable() const { return is_reusable_; }
   // Does not block.
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
 
@@ -39,6 +42,7 @@ class SpareFiles {
 
   StoreDirectory& directory_;
   const StoreSizes sizes_;
+  std::atomic<bool> is_reusable_ = true;
   std::mutex mutex_;  // Guards the members below.
   std::deque<File> files_;
   std::atomic<std::uint64_t> total_bytes_ = 0;
