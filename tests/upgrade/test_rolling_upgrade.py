@@ -1,0 +1,141 @@
+"""A cluster of the previous release, built from the git history, is upgraded node by node."""
+
+import concurrent.futures
+import contextlib
+import json
+import shutil
+import subprocess
+import threading
+
+import pytest
+from account_check import check_account
+from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY
+from gateway_process import start_gateway
+from load_process import LoadProcess, make_client_environment
+from manual_cluster import prepare_cluster, wait_until
+from resp_connection import RespConnection
+from tandemkv import Client
+
+PREVIOUS_RELEASE = "3fa47af"
+RELEASE_DIRECTORY = BIN_DIRECTORY.parent / "releases" / PREVIOUS_RELEASE
+OLD_PROGRAM = RELEASE_DIRECTORY / "build/bin/tandemkv"
+NEW_PROGRAM = BIN_DIRECTORY / "tandemkv"
+
+
+@pytest.fixture
+def cluster():
+    subprocess.run([SOURCE_DIRECTORY / "scripts/build-release", PREVIOUS_RELEASE,
+                    RELEASE_DIRECTORY], check=True)
+    with prepare_cluster(shard_count=6) as cluster:
+        cluster.config_path.write_text(cluster.config_path.read_text().replace(
+            "[settings]", '[settings]\ncheckpoint_interval = "1s"\nretained_log_bytes = "64KiB"'))
+        cluster.program = OLD_PROGRAM
+        cluster.create_cluster(1, 2, 3)
+        cluster.program = NEW_PROGRAM
+        yield cluster
+
+
+def restart_node(cluster, node_id, program=NEW_PROGRAM, deletes_data=False):
+    process = cluster.processes.pop(node_id)
+    process.terminate()  # A crash may lose causal writes, which fails a request.
+    process.wait(timeout=60)
+    if deletes_data:
+        shutil.rmtree(cluster.get_data_directory(node_id))
+    cluster.program = program
+    cluster.spawn_nodes(node_id)
+    cluster.program = NEW_PROGRAM
+
+
+def wait_for_version(cluster, expected_version, expected_outdated_nodes):
+    def has_version():
+        status = cluster.get_status()
+        return (status["is_healthy"] and status["cluster_version"] == expected_version
+                and status["outdated_nodes"] == expected_outdated_nodes)
+
+    wait_until(has_version)
+
+
+def run_old_command(cluster, *arguments):
+    return subprocess.run([OLD_PROGRAM, *arguments, "--config", cluster.config_path], check=True,
+                          stdout=subprocess.PIPE, text=True, timeout=120).stdout
+
+
+def run_gateway_load(port, stop_event):
+    """Sends each keyed block twice. Returns the number of blocks."""
+    count = 0
+    with RespConnection(port) as connection:
+        while not stop_event.is_set():
+            count += 1
+            for _ in range(2):
+                assert connection.run_pipeline(
+                    "MULTI", f"APPLY ID order:{count}", "INCR orders",
+                    f"ZINCRBY ranking 1 player:{count % 4}", "EXEC")[-1][-2] == count
+            assert connection.run_command("GET orders") == b"%d" % count
+    return count
+
+
+def test_upgrades_under_load_without_a_failed_request(cluster):
+    environments = {
+        "old": make_client_environment(RELEASE_DIRECTORY, RELEASE_DIRECTORY / "build"),
+        "new": make_client_environment(SOURCE_DIRECTORY, BIN_DIRECTORY.parent)}
+    with contextlib.ExitStack() as stack:
+        loads = [stack.enter_context(LoadProcess(
+            environment, cluster.config_path,
+            [f"player:{name}:{index},bank:{name}:{index}" for index in range(4)],
+            cluster.directory / f"{name}-rounds")) for name, environment in environments.items()]
+        gateway = stack.enter_context(start_gateway(cluster, program=OLD_PROGRAM))
+        stop_event = threading.Event()
+        gateway_load = stack.enter_context(concurrent.futures.ThreadPoolExecutor()).submit(
+            run_gateway_load, gateway.port, stop_event)
+        stack.callback(stop_event.set)
+
+        def check_cluster(expected_version, expected_outdated_nodes):
+            wait_for_version(cluster, expected_version, expected_outdated_nodes)
+            for load in loads:
+                load.wait_for_rounds(20)
+            cluster.run_client_command("shard", "compare")
+            run_old_command(cluster, "backup", cluster.directory / "backup")
+            (cluster.directory / "backup").unlink()
+
+        check_cluster(3, [1, 2, 3])
+        restart_node(cluster, 1)
+        check_cluster(3, [2, 3])
+        restart_node(cluster, 1, deletes_data=True)
+        check_cluster(3, [2, 3])  # The old nodes have rebuilt the new one.
+        restart_node(cluster, 2)
+        check_cluster(3, [3])
+        restart_node(cluster, 3, OLD_PROGRAM, deletes_data=True)
+        check_cluster(3, [3])  # The new nodes have rebuilt the old one.
+        restart_node(cluster, 3)
+        check_cluster(4, [])
+        restart_node(cluster, 1)  # A restart with the entries of version 4.
+        check_cluster(4, [])
+
+        stop_event.set()
+        assert gateway_load.result() > 0
+        for load in loads:
+            load.finish_load()
+    with Client(cluster.config_path, default_timeout=30) as client:
+        for account, rounds in (loads[0].count_rounds() | loads[1].count_rounds()).items():
+            check_account(client.open_session(), account, rounds, rounds)
+
+
+def test_old_programs_cannot_join_or_lower_the_version(cluster):
+    restart_node(cluster, 1)
+    wait_for_version(cluster, 3, [2, 3])
+    assert ("cluster version 3, until node 2-3 has been upgraded"
+            in cluster.run_client_command("status"))
+    restart_node(cluster, 2)
+    restart_node(cluster, 3)
+    wait_for_version(cluster, 4, [])
+
+    restart_node(cluster, 3, OLD_PROGRAM, deletes_data=True)
+    wait_until(lambda: "supports only version 3; upgrade that node"
+               in (cluster.directory / "node-3.log").read_text())
+    map_version = cluster.get_status()["map_version"]
+    run_old_command(cluster, "config", "set", "lock_timeout=3s")
+    status = json.loads(run_old_command(cluster, "status", "--json"))
+    assert status["map_version"] > map_version and not status["nodes"][2]["is_up"]
+
+    restart_node(cluster, 3)
+    wait_for_version(cluster, 4, [])
