@@ -84,6 +84,9 @@ ClusterOptions draw_options(std::uint64_t seed) {
     options.strong_only_fields = {"coins", "item:*"};
   }
   options.has_table_store = random.draw_boolean(0.25);
+  if (random.draw_boolean(0.15)) {
+    options.cluster_version = min_cluster_version;
+  }
   return options;
 }
 
@@ -124,6 +127,10 @@ SimulationResult run_simulation(std::uint64_t seed, bool is_tracing) {
   const int period_count = random.draw_boolean(0.02) ? 8 : 1;
   Workload workload(cluster, period);
   FaultInjector fault_injector(cluster, workload, period / random.draw_item({4, 10, 20}));
+  if (options.cluster_version < current_cluster_version && !options.has_admin_service) {
+    cluster.get_scheduler().schedule_action(random.draw_duration(1ms, period * period_count),
+                                            [&cluster] { cluster.raise_cluster_version(); });
+  }
   cluster.run_for(period * period_count);
   fault_injector.end_faults();
   workload.check_liveness(liveness_timeout);

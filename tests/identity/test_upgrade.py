@@ -123,6 +123,7 @@ def test_backup_is_restored_whole_and_known_by_its_name(cluster):
 
     cluster.spawn_nodes(1, 2, 3)
     cluster.add_cluster_id()
+    cluster.wait_until_healthy()
     cluster.run_client_command("restore", "--overwrite", backup_path)
 
 

@@ -33,10 +33,8 @@ def test_cluster_that_was_killed_under_load_opens_whole(commit):
         manifest = extract_archive(commit, cluster.directory)
         for _ in range(2):  # The second start reads what the first has converted.
             cluster.spawn_nodes(1, 2, 3)
-            address = f"127.0.0.1:{cluster.base_port}"
-            wait_until(lambda: cluster.try_command("status")[0] == 0
-                       and int(cluster.get_status()["cluster_id"], 16) > 1)
-            with Client(address, default_timeout=30) as client:
+            cluster.add_cluster_id()
+            with Client(cluster.config_path, default_timeout=30) as client:
                 for key in reversed(manifest["old_keys"]):
                     wait_until(lambda: is_reported_as_duplicate(client, key))
                 cluster.wait_until_healthy()
@@ -47,8 +45,8 @@ def test_cluster_that_was_killed_under_load_opens_whole(commit):
                 # The load may have died between the end of a round and its report.
                 for account, rounds in manifest["rounds"].items():
                     check_account(session, account, rounds, rounds + 2, commit != FIRST_RELEASE)
-            wait_until(lambda: cluster.get_status()["cluster_version"] == 4)
-            cluster.run_tandemkv("shard", "compare", "--config", address)
+            assert cluster.get_status()["cluster_version"] == 4
+            cluster.run_client_command("shard", "compare")
             cluster.kill_nodes(1, 2, 3)
 
 

@@ -267,7 +267,6 @@ bool is_shard_available(const ReplicaReport& leader) {
 
 ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
   ClusterStatus status{
-      .is_healthy = true,
       .cluster_id = map.cluster_id,
       .map_version = map.version,
       .cluster_version = map.cluster_version,
@@ -275,6 +274,11 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       .evacuations = map.evacuations,
       .moves = map.moves,
       .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size()};
+  // After the last node's upgrade, the version is about to rise.
+  status.is_healthy = std::ranges::any_of(map.nodes, [&](const MapNode& node) {
+    const Result<NodeReport>& report = reports.at(node.id);
+    return !report.is_ok() || report->process.feature_level <= map.cluster_version;
+  });
   std::vector<ReplicaReports> replicas(map.placement.size());
   const ReplicaReport empty_replica;
   for (const MapNode& node : map.nodes) {
