@@ -82,11 +82,12 @@ enum TandemkvOperationKind {
 };
 
 enum TandemkvEventKind {
-  TANDEMKV_EVENT_REPLY = 0,        /* The answer to a request, a flush or an export. */
-  TANDEMKV_EVENT_LOST_WRITES = 1,  /* A failover lost the session's lost_writes. */
-  TANDEMKV_EVENT_RESOLVED = 2,     /* The outcome of a request that was indeterminate. */
-  TANDEMKV_EVENT_WARNING = 3,      /* Only message is set. */
-  TANDEMKV_EVENT_NOTIFICATIONS = 4 /* The subscription with user_data has notifications. */
+  TANDEMKV_EVENT_REPLY = 0,         /* The answer to a request, a flush or an export. */
+  TANDEMKV_EVENT_LOST_WRITES = 1,   /* A failover lost the session's lost_writes. */
+  TANDEMKV_EVENT_RESOLVED = 2,      /* The outcome of a request that was indeterminate. */
+  TANDEMKV_EVENT_WARNING = 3,       /* Only message is set. */
+  TANDEMKV_EVENT_NOTIFICATIONS = 4, /* The subscription with user_data has notifications. */
+  TANDEMKV_EVENT_CLOSED = 5         /* Only in tandemkv/batch.h: the client's last event. */
 };
 
 /* These two are as in tandemkv/notification.h. */

@@ -1,4 +1,3 @@
-#include <pthread.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -11,6 +10,7 @@
 #include <utility>
 
 #include "client/c_api/event_queue.h"
+#include "client/c_api/last_error.h"
 #include "client/c_api/notification_queue.h"
 #include "common/check.h"
 #include "common/rate_limited_log.h"
@@ -43,35 +43,7 @@ struct TandemkvSession {
 namespace tandemkv {
 namespace {
 
-// One string per thread. Unlike a thread_local std::string, it is still usable in an exit handler.
-class ThreadText {
- public:
-  ThreadText() {
-    CHECK_INVARIANT(::pthread_key_create(&key_, std::free) == 0, "cannot create a pthread key");
-  }
-
-  [[nodiscard]] const char* get_text() const {
-    const void* const text = ::pthread_getspecific(key_);
-    return text != nullptr ? static_cast<const char*>(text) : "";
-  }
-  void set_text(const std::string& text) const {
-    std::free(::pthread_getspecific(key_));
-    ::pthread_setspecific(key_, ::strdup(text.c_str()));
-  }
-
- private:
-  pthread_key_t key_{};
-};
-
-thread_local ErrorCode last_error_code = ErrorCode::Ok;
-const ThreadText last_error_message;
 const ThreadText metrics_text;
-
-std::nullptr_t record_error(const Status& status) {
-  last_error_code = status.code;
-  last_error_message.set_text(status.message);
-  return nullptr;
-}
 
 std::string_view to_view(TandemkvBytes bytes) { return {bytes.data, bytes.size}; }
 
@@ -177,10 +149,6 @@ TandemkvEvent* make_reply_event(const TandemkvSession& session, Reply reply) {
 }  // namespace tandemkv
 
 using namespace tandemkv;
-
-uint8_t tandemkv_get_last_error_code() { return static_cast<uint8_t>(last_error_code); }
-
-const char* tandemkv_get_last_error_message() { return last_error_message.get_text(); }
 
 TandemkvClient* tandemkv_open_client(const char* config, const TandemkvOptions* options) {
   return tandemkv_open_extended_client(config, options, nullptr);
