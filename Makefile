@@ -7,7 +7,7 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 # A reproduction loads a whole cluster, so each gets five cores. The tests' ports suffice for six.
 REPRODUCTION_JOBS ?= $(shell echo $$(( $(JOBS) < 30 ? ($(JOBS) + 4) / 5 : 6 )))
 
-.PHONY: programs all test faults reproductions known-issues demo package clean configure
+.PHONY: programs all test faults reproductions known-issues demo clients package clean configure
 .NOTPARALLEL:
 
 programs: configure
@@ -17,7 +17,7 @@ all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
 test: all
-	scripts/install-packages test
+	scripts/install-packages test clients
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --timeout 600 --output-on-failure
 
 faults: programs
@@ -36,6 +36,11 @@ known-issues: reproductions
 
 demo: programs
 	python3 bench/scripts/demo.py --bin-directory $(BUILD_DIRECTORY)/bin
+
+clients: configure
+	scripts/install-packages clients
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target tandemkv_c
+	python3 -B clients/build_packages.py --library $(BUILD_DIRECTORY)/lib/libtandemkv.so
 
 package: programs
 	scripts/install-packages package

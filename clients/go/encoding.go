@@ -1,0 +1,148 @@
+package tandemkv
+
+// The formats of tandemkv/batch.h.
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+type byteSequence interface{ ~string | ~[]byte }
+
+func appendNumber[Number ~int64 | ~uint64](output []byte, number Number) []byte {
+	return binary.LittleEndian.AppendUint64(output, uint64(number))
+}
+
+func appendFlag(output []byte, flag bool) []byte {
+	if flag {
+		return appendNumber(output, int64(1))
+	}
+	return appendNumber(output, int64(0))
+}
+
+func appendScore(output []byte, score float64) []byte {
+	return appendNumber(output, math.Float64bits(score))
+}
+
+func appendBytes[Bytes byteSequence](output []byte, data Bytes) []byte {
+	return append(appendNumber(output, int64(len(data))), data...)
+}
+
+func appendOption(output []byte, kind option, integer int64, text string) []byte {
+	return appendBytes(appendNumber(appendNumber(output, kind), integer), text)
+}
+
+// divideDuration rounds away from zero, since a duration of 0 has a meaning of its own.
+func divideDuration(duration, unit time.Duration) int64 {
+	quotient := int64(duration / unit)
+	if duration%unit > 0 {
+		return quotient + 1
+	}
+	if duration%unit < 0 {
+		return quotient - 1
+	}
+	return quotient
+}
+
+func toMilliseconds(duration time.Duration) int64 {
+	return divideDuration(duration, time.Millisecond)
+}
+
+type event struct {
+	kind          eventKind
+	callID        uint64
+	sessionID     uint64
+	reply         Reply
+	failure       *Error // Nil if the code is 0.
+	message       string
+	lostWrites    []uint64
+	notifications []Notification
+}
+
+// decoder reads the library's memory, so every result is a copy.
+type decoder struct{ input []byte }
+
+func (reader *decoder) readNumber() int64 {
+	number := binary.LittleEndian.Uint64(reader.input)
+	reader.input = reader.input[8:]
+	return int64(number)
+}
+
+func (reader *decoder) readUnsigned() uint64 { return uint64(reader.readNumber()) }
+
+func (reader *decoder) readScore() float64 { return math.Float64frombits(reader.readUnsigned()) }
+
+// readBytes returns nil only for an absent value.
+func (reader *decoder) readBytes() []byte {
+	size := reader.readNumber()
+	if size < 0 {
+		return nil
+	}
+	data := append([]byte{}, reader.input[:size]...)
+	reader.input = reader.input[size:]
+	return data
+}
+
+func readList[Element any](reader *decoder, readElement func(*decoder) Element) []Element {
+	count := reader.readNumber()
+	if count == 0 {
+		return nil
+	}
+	elements := make([]Element, count)
+	for index := range elements {
+		elements[index] = readElement(reader)
+	}
+	return elements
+}
+
+func (reader *decoder) readField() Field {
+	return Field{string(reader.readBytes()), FieldType(reader.readNumber()), reader.readBytes(),
+		readList(reader, (*decoder).readBytes)}
+}
+
+func (reader *decoder) readItem() Item {
+	return Item{reader.readBytes(), reader.readScore(), reader.readNumber()}
+}
+
+func (reader *decoder) readResult() Result {
+	return Result{reader.readBytes(), reader.readNumber() != 0,
+		readList(reader, (*decoder).readBytes), readList(reader, (*decoder).readField),
+		readList(reader, (*decoder).readItem)}
+}
+
+func (reader *decoder) readChange() Change {
+	return Change{ChangeKind(reader.readNumber()), string(reader.readBytes()), reader.readBytes(),
+		reader.readNumber(), reader.readScore()}
+}
+
+func (reader *decoder) readNotification() Notification {
+	return Notification{NotificationKind(reader.readNumber()), string(reader.readBytes()),
+		reader.readUnsigned(), readList(reader, (*decoder).readChange)}
+}
+
+func (reader *decoder) readEvent() *event {
+	result := &event{kind: eventKind(reader.readNumber()), callID: reader.readUnsigned(),
+		sessionID: reader.readUnsigned()}
+	code := ErrorCode(reader.readNumber())
+	result.message = string(reader.readBytes())
+	result.reply = Reply{RequestNumber: reader.readUnsigned(),
+		UsedFastPath: reader.readNumber() != 0, IsRepeat: reader.readNumber() != 0}
+	interruptedBy, failedOperationIndex := reader.readUnsigned(), int(reader.readNumber())
+	result.lostWrites = readList(reader, (*decoder).readUnsigned)
+	result.reply.Results = readList(reader, (*decoder).readResult)
+	result.notifications = readList(reader, (*decoder).readNotification)
+	if code != 0 {
+		result.failure = &Error{Code: code, Message: result.message,
+			RequestNumber: result.reply.RequestNumber, IsRepeat: result.reply.IsRepeat,
+			FailedOperationIndex: failedOperationIndex, InterruptedBy: interruptedBy}
+	}
+	return result
+}
+
+func (result *event) getOutcome() (*Reply, error) {
+	if result.failure != nil {
+		return nil, result.failure
+	}
+	return &result.reply, nil
+}

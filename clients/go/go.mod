@@ -1,0 +1,3 @@
+module tandemkv.example/tandemkv.git/clients/go
+
+go 1.19

@@ -1,0 +1,66 @@
+package tandemkv;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A submitted request. */
+public final class PendingCall {
+  private final Session session; // Null for a call of the client.
+  private final CompletableFuture<Event> arrival = new CompletableFuture<>();
+  private long requestNumber;
+
+  PendingCall(Session session) {
+    this.session = session;
+  }
+
+  /** Returns the number that names the request in reports of lost and resolved writes. */
+  public long getRequestNumber() {
+    return requestNumber;
+  }
+
+  /** Returns whether the future of {@link #getReply} would be complete. */
+  public boolean hasReply() {
+    return arrival.isDone();
+  }
+
+  /** Returns a new future of the reply, which fails with a {@link TandemKVException}. */
+  public CompletableFuture<Reply> getReply() {
+    return convertReply(Event::reply);
+  }
+
+  void setRequestNumber(long number) {
+    requestNumber = number;
+  }
+
+  CompletableFuture<String> getText() {
+    return convertReply(event -> event.reply().results().get(0).getText());
+  }
+
+  <T> CompletableFuture<T> convertReply(Function<Event, T> convert) {
+    return convertEvent(event -> {
+      if (event.failure() == null) {
+        return convert.apply(event);
+      }
+      if (event.failure().getInterruptedBy() != 0) {
+        session.deliverFailure(event.failure());
+      }
+      throw event.failure();
+    });
+  }
+
+  <T> CompletableFuture<T> convertEvent(Function<Event, T> convert) {
+    ReplyFuture<T> future = new ReplyFuture<>();
+    arrival.thenAccept(event -> future.deliverOutcome(() -> convert.apply(event)));
+    return future;
+  }
+
+  /** Runs the stages that the program has added to its futures. */
+  void complete(Event event) {
+    TandemKVException failure = event.failure();
+    if (failure != null && failure.getInterruptedBy() != 0
+        && failure.getInterruptedBy() == failure.getRequestNumber()) {
+      session.addInterruption(failure.getRequestNumber(), event.lostWrites());
+    }
+    arrival.complete(event);
+  }
+}
