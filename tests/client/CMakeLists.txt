@@ -1,3 +1,4 @@
 add_subdirectory(core)
 add_subdirectory(runtime)
 add_subdirectory(bindings)
+add_subdirectory(conformance)
