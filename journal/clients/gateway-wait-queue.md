@@ -31,8 +31,10 @@ Only the chosen design was built, so the others have no numbers.
 | Question | Option | Verdict |
 |---|---|---|
 | How a removal yields to blocked pops | A condition "the list is empty" in its request | Rejected: it changes the fingerprint of a keyed request, and its failure would be stored as the outcome |
-| | Run it as a transaction | Rejected for the same fingerprint. Scripts do get this: they wait before their commit, which then fails by its versions. That also covers undeclared keys |
+| | Run it as a transaction | Rejected for the same fingerprint |
 | | A turn that excludes the gateway's pushes, and a read by the first pop | Chosen. Pushes share their turn |
+| How a script yields to them | It waits for them before its commit, which then fails by its versions | Built first. With a lease, each waited for the other until that expired: 30 jobs beside two polling scripts took up to 9 s |
+| | Before its commit it reads whether such a key has items. If so it ends the attempt, and waits | Chosen. That also covers undeclared keys |
 | How reads see the served state | They wait in the queue too | Rejected: a read of the end of a chain of moves must find the chain, and other gateways would still see the element |
 | | The write's reply waits | Chosen |
 | A pop that gets no turn before its timeout | Null | Rejected: a loop that drains a list would end early |

@@ -401,11 +401,14 @@ Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
   }
   reservation_.set_byte_count(0);
   const Reservation reservation = reserve_request(context, request, reply_bytes);
-  // If a blocked pop takes an item that this attempt has seen, the version of its key changes.
+  // The attempt does not wait for blocked pops here, since its lease would make them wait for it.
   WaitingPops& pops = context.environment.waiting_pops;
   WaitingPops::AffectedKeys affected = pops.find_affected_keys(request);
   if (affected.may_remove_items && context.pop_attempt == nullptr) {
-    co_await pops.require_served_pops(context, affected.keys);
+    Words unserved_keys = co_await pops.find_unserved_keys(context, affected.keys);
+    if (!unserved_keys.empty()) {
+      throw UnservedPops{std::move(unserved_keys)};
+    }
   }
   // The next transaction's sample must exceed the times that this one has read.
   while (time_sample_ && context.get_time() < last_time_read_ + ClusterTime::resolution) {
@@ -434,6 +437,7 @@ Task<std::string> run_attempts(ProcedureContext& context, const Plan& plan, cons
   do {
     const Instant start_time = context.get_time();
     Instant attempt_time = start_time;
+    Words unserved_keys;
     try {
       std::optional<std::string> reply = co_await find_stored_reply(context, plan);
       if (!reply) {
@@ -462,7 +466,10 @@ Task<std::string> run_attempts(ProcedureContext& context, const Plan& plan, cons
         }
         contended_records.add_records(leased_keys, context.get_time());
       }
+    } catch (Transaction::UnservedPops& pops) {
+      unserved_keys = std::move(pops.keys);
     }
+    co_await context.environment.waiting_pops.require_served_pops(context, unserved_keys);
     // Without this delay, a gateway that has won once stays one round trip ahead of the others on a
     // leader that grants no leases.
     const Duration duration = std::min(context.get_time() - start_time, slow_attempt_duration);

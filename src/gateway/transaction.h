@@ -22,6 +22,11 @@ class Transaction {
     Words used_keys;  // Of all records that the attempt has read or written.
   };
 
+  // Thrown when the attempt could remove an item that belongs to a blocked pop.
+  struct UnservedPops {
+    Words keys;
+  };
+
   // plan must outlive this object.
   Transaction(ProcedureContext& context, const Plan& plan);
 

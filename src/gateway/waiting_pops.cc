@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/record_layout.h"
+
 namespace tandemkv::gateway {
 namespace {
 
@@ -49,6 +51,31 @@ WaitingPops::AffectedKeys WaitingPops::find_affected_keys(const Request& request
     }
   }
   return affected;
+}
+
+Task<Words> WaitingPops::find_unserved_keys(ProcedureContext& context, const Words& keys) const {
+  Request request;
+  request.permit_reserved_keys();
+  for (const std::string& key : keys) {
+    request.add_operation({OperationKind::GetType, key, content_field})
+        .add_operation({OperationKind::GetSize, key, content_field});
+  }
+  const Reply reply = co_await context.read_without_locks(std::move(request));
+  if (!reply.is_ok()) {
+    throw RequestFailure{reply.status};
+  }
+  Words unserved_keys;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const auto type = static_cast<FieldType>(reply.results[2 * index].get_integer().value_or(0));
+    if (reply.results[2 * index + 1].get_integer() > 0 &&
+        ((type == FieldType::List &&
+          has_blocked_pop({WaitQueue::ResourceKind::List, keys[index]})) ||
+         (type == FieldType::SortedSet &&
+          has_blocked_pop({WaitQueue::ResourceKind::SortedSet, keys[index]})))) {
+      unserved_keys.push_back(keys[index]);
+    }
+  }
+  co_return unserved_keys;
 }
 
 void WaitingPops::request_read(Sources::iterator source, Ticket ticket) {
