@@ -438,6 +438,8 @@ DetachedTask Connection::run_procedure() {
   }
 }
 
+// A flush conflicts with every write that precedes it. Below cluster version 4, and without a
+// fence_round, nothing else stops those.
 void Connection::flush_writes() {
   const std::optional<SessionId> session =
       plans_.front().is_import ? std::nullopt
