@@ -22,7 +22,7 @@ Native clients omit the field, so their requests keep their bytes. The tools use
 
 ## Where the first plan was wrong or silent
 
-All were found by reading, before the code ran. Each has a test.
+All were found by reading, before the code ran. The last two have no automatic test.
 
 | Plan | Defect | Now |
 |---|---|---|
@@ -36,6 +36,13 @@ All were found by reading, before the code ran. Each has a test.
 | The client keeps the highest index | After a copy of the cluster is put back, that index can exceed later fences | It starts again at 0 in each term, which costs one repeat per failover |
 
 One round at a time would make a flush wait for two intervals, and in an outage for two timeouts. Rounds therefore overlap, 50 ms apart.
+
+## A bug that only real processes showed
+
+In a rolling upgrade from 0.3.3, with six writers and three loops of flushes, two flushes timed out after 2.3 s without any election. The first guess, the machine's load, was wrong.
+Waiting requests were woken only at the first tick after the interval. A request that arrived between the interval's end and that tick appended the fence itself and began the next interval,
+so the waiters stayed for another one. Loops of flushes repeat with that very period, and hit the window again and again. Every append now wakes the waiters (`R11_waiters_miss_fence`).
+Three further upgrades, of three nodes on a busy machine, had no failure in about 250,000 writes and 1,000 flushes each. At version 4, the median flush took 230 ms, and the slowest 316 ms, or 460 ms while leaders changed.
 
 ## What a fence cannot do
 

@@ -315,6 +315,18 @@ TEST_F(FenceScenario, ContinuousFencesShareEntriesAndLetSlowWriteComplete) {
   }));
 }
 
+TEST_F(FenceScenario, AnswersWaitersWhenLaterRequestAppendsTheFence) {
+  start_writer();
+  std::vector<PendingFence> fences;
+  while (fences.size() < 1000) {
+    fences.push_back(submit_fence());
+    run_for(1ms);
+    // min_fence_interval, a tick and a commit are less than 300 ms.
+    ASSERT_TRUE(fences.size() <= 300 || fences[fences.size() - 300]->has_value())
+        << "fence_count=" << fences.size();
+  }
+}
+
 // Nodes of release 0.3.3 can decode neither the entry nor a witness record with fence_bound.
 TEST_F(FenceScenario, StoresNothingNewBelowClusterVersion4) {
   options_.cluster_version = 3;

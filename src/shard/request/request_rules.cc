@@ -544,6 +544,8 @@ void RequestRules::run_fence(Attempt& attempt) {
     }
     executor_.append_entry({.kind = EntryKind::Fence});
     next_fence_time_ = now + min_fence_interval;
+    // A request that arrives just before the tick appends the fence that the waiters need.
+    queues_.wake_admission_queue();
   }
   replies_.send_reply_after_commit(attempt.get_address(), {.kind = ReplyKind::Committed},
                                    latest_.get_fence_index());
