@@ -156,7 +156,14 @@ Status release_after_reboot(const ClusterConfig& config) {
         "old copy.\n",
         *replica_count);
   }
-  return replica_count.get_status();
+  const Result<int> clock_count =
+      replica_count.is_ok()
+          ? execute_on_members(**admin, "confirm_clock", {{"is_for_boot", true}}, "confirmed_count")
+          : replica_count;
+  if (clock_count.is_ok() && *clock_count > 0) {
+    fmt::print("Confirmed this machine's clock, by which records expire, since NTP has not.\n");
+  }
+  return clock_count.get_status();
 }
 
 Status start_cluster(const ClusterArguments& arguments) {

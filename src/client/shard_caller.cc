@@ -55,10 +55,11 @@ std::uint32_t get_server_timeout_ms(Instant now, Instant deadline) {
 }
 
 // reason is empty if the leader did not refuse the request, but let it time out.
-Status make_refusal_error(std::optional<RefusalReason> reason, ShardId shard) {
+Status make_refusal_error(std::optional<RefusalReason> reason, ShardId shard,
+                          std::string_view advice = {}) {
   if (!reason) {
     return make_error(ErrorCode::Unavailable,
-                      "shard {} did not execute the request within its timeout", shard);
+                      "shard {} did not execute the request within its timeout{}", shard, advice);
   }
   const RefusalText text = get_refusal_text(*reason);
   return make_error(ErrorCode::Overloaded, "shard {} is overloaded ({}): {}", shard, text.name,
@@ -465,7 +466,8 @@ void ShardCaller::handle_refusal(Call& call, const ClientReply& reply) {
                     "the stored data of shard {} is damaged, and no intact replica is available",
                     call.request.shard)});
   } else {
-    finish_call(call, {make_refusal_error(reason, call.request.shard)});
+    finish_call(call, {make_refusal_error(reason, call.request.shard,
+                                          router_.get_advice(call.request.shard))});
   }
 }
 

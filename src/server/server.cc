@@ -1,7 +1,6 @@
 #include "server/server.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/timex.h>
 
 #include <algorithm>
 #include <ctime>
@@ -20,6 +19,7 @@
 #include "runtime/disk_space.h"
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
+#include "server/clock_synchronization.h"
 #include "server/data_directory.h"
 #include "server/founder_lookup.h"
 #include "server/heap_reserve.h"
@@ -129,13 +129,6 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
-// NTP clients tell the kernel when they have set the wall clock.
-bool is_clock_synchronized() {
-  timex parameters{};
-  const int state = ::adjtimex(&parameters);
-  return state >= 0 && state != TIME_ERROR;
-}
-
 // A fraction of the cost of the precise clock, which matters once per request. It ticks every few
 // ms.
 Duration read_coarse_clock() { return read_clock(CLOCK_MONOTONIC_COARSE); }
@@ -225,12 +218,22 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   admin.get_map_controller().is_shard_converted =
       std::bind_front(&RecordConverter::is_shard_converted, &record_converter);
   SingleNodeClock single_node_clock(
-      get_runtime_path(".clock"), options.data_directory / "last.clock",
-      (*node)->get_cluster_clock(), loop, [] { return read_clock(CLOCK_BOOTTIME); },
-      is_clock_synchronized);
+      get_runtime_path(".clock"), (*node)->get_cluster_clock(), loop,
+      [] { return read_clock(CLOCK_BOOTTIME); }, is_clock_synchronized);
   if ((*node)->has_cluster()) {
     single_node_clock.recover_time();
   }
+  admin.add_command("confirm_clock", [&](const nlohmann::json& arguments,
+                                         const AdminResponder& responder) {
+    const bool is_confirmed =
+        (*node)->get_cluster_clock().has_only_own_clock() &&
+        (!arguments.value("is_for_boot", false) || single_node_clock.is_unconfirmed_since_boot());
+    if (is_confirmed) {
+      single_node_clock.confirm_wall_clock();
+    }
+    responder.send_json({{"confirmed_count", is_confirmed ? 1 : 0},
+                         {"time_ms", loop.get_wall_time().count() / 1000}});
+  });
   loop.add_work_hook([&] {
     if ((*node)->has_cluster()) {
       single_node_clock.run_pending_work();

@@ -60,6 +60,11 @@ void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
   info.time_ms = time.is_precise ? time.latest_ms : 0;
   info.client_expiry_us = config_.settings.get_min_client_retention().count();
   info.has_strong_only_fields = !config_.strong_only_fields.empty();
+  if (info.advice.empty() && cluster_clock_.needs_confirmation()) {
+    info.advice =
+        "answers no request that depends on the time until NTP or `tandemkv clock confirm` has "
+        "confirmed its clock";
+  }
   info.cluster_id = map_.cluster_id;
   info.cluster_version = map_.cluster_version;
   for (const NodeId voter : voters) {

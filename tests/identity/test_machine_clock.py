@@ -10,7 +10,7 @@ from tandemkv import Client, Request
 KEYS = [f"offer:{index}" for index in range(40)]
 
 
-def test_only_node_ignores_a_jump_across_restarts_until_its_file_is_deleted():
+def test_only_node_ignores_a_jump_across_restarts_until_it_is_confirmed():
     with prepare_cluster(1, 1) as cluster:
         offset_path = set_offset(cluster.directory / "offset", "+0")
         cluster.create_cluster(1)
@@ -22,12 +22,11 @@ def test_only_node_ignores_a_jump_across_restarts_until_its_file_is_deleted():
 
         for expected_value in (b"1", b"1", None):
             cluster.kill_nodes(1)
-            if expected_value is None:
-                next(cluster.runtime_directory.glob("*.clock")).unlink()
-                for path in cluster.directory.rglob("last.clock"):
-                    path.unlink()
             with shift_clocks(cluster.environment, offset_path):
                 cluster.spawn_nodes(1)
+            if expected_value is None:
+                assert "`tandemkv clock confirm`" in cluster.run_client_command("status")
+                cluster.run_client_command("clock", "confirm")
             with Client(cluster.config_path, default_timeout=90) as client:
                 reply = client.open_session().execute_request(Request().get_field("offer", "price"))
             assert reply.results[0].value == expected_value

@@ -1,9 +1,13 @@
 """After a reboot, a node serves only what it can know, and names the command that it waits for."""
 
 import shutil
+import subprocess
 
+import pytest
 from cluster_fixtures import run_cluster
+from fake_time import report_clock_error
 from manual_cluster import prepare_cluster, wait_until
+from tandemkv import Client, Request, TandemKVError
 
 VOUCH_COMMAND = ("shard", "vouch", "--all", "--disk-is-current")
 
@@ -50,6 +54,36 @@ def test_setting_restores_service_without_the_missing_machine():
         assert cluster.run_client_command("get", "sword", "owner", "--timeout-ms=60000") == "ada\n"
 
 
+@pytest.mark.parametrize("is_synchronized", [False, True])
+def test_only_node_uses_no_deadline_until_its_clock_is_confirmed(is_synchronized):
+    with prepare_cluster(1, 1) as cluster:
+        cluster.add_setting("trust_disks_after_reboot = true")
+        cluster.create_cluster(1)
+        with Client(cluster.config_path, default_timeout=60) as client:
+            session = client.open_session()
+            session.execute_request(Request().set_field("lock", "owner", 1).set_expiry("lock", 600))
+            with report_clock_error(cluster.environment, 0.05 if is_synchronized else 16):
+                reboot_nodes(cluster, 1)
+            session.execute_request(Request().set_field("player", "name", "ada"))
+
+            if not is_synchronized:
+                for request in (Request(timeout=0.5).get_field("lock", "owner"),
+                                Request(timeout=0.5).set_expiry("player", 600)):
+                    with pytest.raises(TandemKVError, match="`tandemkv clock confirm`"):
+                        client.open_session().execute_request(request)
+                assert "`tandemkv clock confirm`" in cluster.get_error("status", "--check")
+                assert "that of node 1" in cluster.run_client_command("clock", "confirm")
+            reply = session.execute_request(Request().get_field("lock", "owner"))
+            assert reply.results[0].value == b"1"
+
+
+def test_clock_of_a_node_with_peers_cannot_be_confirmed():
+    with run_cluster("--nodes=3", "--shards=1") as cluster:
+        with pytest.raises(subprocess.CalledProcessError) as error:
+            cluster.run_client_command("clock", "confirm")
+        assert "several nodes" in error.value.stderr
+
+
 def test_local_start_does_the_steps_of_an_operator_and_says_so():
     with run_cluster("--nodes=1", "--shards=2") as cluster:
         cluster.run_client_command("set", "sword", "owner", "ada")
@@ -57,8 +91,12 @@ def test_local_start_does_the_steps_of_an_operator_and_says_so():
             cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
             for path in cluster.runtime_directory.iterdir() if is_rebooted else ():
                 path.unlink()
-            output = cluster.run_tandemkv("cluster", "start", "--data-directory", cluster.directory)
+            with report_clock_error(cluster.environment, 16):
+                output = cluster.run_tandemkv(
+                    "cluster", "start", "--data-directory", cluster.directory)
 
             assert ("Vouched for 3 sole replicas" in output) == is_rebooted
+            assert ("Confirmed this machine's clock" in output) == is_rebooted
+            assert "Wrong clocks" not in cluster.run_client_command("status")
             assert cluster.run_client_command("get", "sword", "owner") == "ada\n"
         assert "\n# trust_disks_after_reboot = false" in cluster.config_path.read_text()

@@ -66,7 +66,9 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 // NTP has not synchronized a clock that has an offset.
 int adjtimex(struct timex* parameters) {
   FIND_NEXT(adjtimex);
-  return control->clock_offset_seconds != 0 ? TIME_ERROR : next(parameters);
+  if (control->clock_offset_seconds == 0) return next(parameters);
+  parameters->maxerror = 16000000;
+  return TIME_ERROR;
 }
 
 time_t time(time_t* output) {

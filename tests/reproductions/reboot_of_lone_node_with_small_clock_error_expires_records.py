@@ -1,12 +1,9 @@
 """The only node of a cluster expires records early if its clock is minutes ahead after a reboot.
 
-Its inputs are those of an ordinary reboot
-(journal/bugs/clocks/lone-node-starts-with-wrong-clock.md).
-
 Steps: write a record with a time to live of 7 minutes. Stop the node, clear its runtime directory,
-set its wall clock 7 minutes ahead, and start it. Read. Correct the clock, and read again.
+set its wall clock 7 minutes ahead, and start it. Read. Correct and confirm the clock, and read.
 Expected: the first read finds the record or fails, and the second finds it.
-Got: the record does not exist.
+Got in version 0.3.3: the record does not exist.
 --control: the wall clock stays correct.
 """
 

@@ -95,7 +95,8 @@ def check_record_survives_reboot(ttl_seconds, clock_offset_seconds):
         assert wait_until(lambda: "1 of 1 available" in cluster.run_command("status").stdout, 60)
         first_owner = read_owner(5)
         cluster.set_faults(1)
-        second_owner = read_owner(90)
+        cluster.require_command("clock", "confirm")
+        second_owner = read_owner(15)
         report_result(
             first_owner is not None and second_owner == b"a",
             f"with the wrong clock: {first_owner!r}; with the correct one: {second_owner!r}",

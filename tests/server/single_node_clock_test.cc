@@ -18,30 +18,41 @@ class SingleNodeClockTest : public testing::Test, public Clock {
   [[nodiscard]] Instant get_time() const override { return Instant(uptime_ - suspended_time_); }
   [[nodiscard]] Duration get_wall_time() const override { return true_time_ + wall_error_; }
 
-  void start_node() {
-    cluster_clock_.emplace(*this, 450ms).set_sources({.clock_count = 1});
-    keeper_
-        .emplace(
-            path_, durable_path_, *cluster_clock_, *this, [this] { return uptime_; },
-            [this] { return is_synchronized_; })
-        .recover_time();
+  void open_clocks(ClockSources sources) {
+    cluster_clock_.emplace(*this, 450ms).set_sources(std::move(sources));
+    node_clock_.emplace(
+        path_, *cluster_clock_, *this, [this] { return uptime_; },
+        [this] { return is_synchronized_; });
+  }
+
+  // The first start is that of an empty node.
+  void start_node(ClockSources sources = {.clock_count = 1}) {
+    const bool has_cluster = node_clock_.has_value();
+    open_clocks(std::move(sources));
+    if (has_cluster) {
+      node_clock_->recover_time();
+    }
     run_for(0s);
   }
 
-  // The node starts after the minute in which it waits for NTP.
   void reboot_machine(std::chrono::milliseconds downtime) {
-    keeper_.reset();
     std::filesystem::remove(path_);
     true_time_ += downtime;
-    uptime_ = 2min;
+    uptime_ = 10s;
     start_node();
+  }
+
+  void expect_refusal() {
+    EXPECT_EQ(cluster_clock_->get_bounds().earliest_ms, 0);
+    EXPECT_FALSE(cluster_clock_->get_bounds().is_precise);
+    EXPECT_THAT(cluster_clock_->describe_problem(), testing::HasSubstr("`tandemkv clock confirm`"));
   }
 
   void run_for(std::chrono::milliseconds duration) {
     true_time_ += duration;
     uptime_ += duration;
     cluster_clock_->update_bounds();
-    keeper_->run_pending_work();
+    node_clock_->run_pending_work();
     cluster_clock_->update_bounds();
   }
 
@@ -52,14 +63,13 @@ class SingleNodeClockTest : public testing::Test, public Clock {
 
   TemporaryDirectory directory_;
   const std::filesystem::path path_ = directory_.get_path() / "node.clock";
-  const std::filesystem::path durable_path_ = directory_.get_path() / "last.clock";
   bool is_synchronized_ = false;
   std::chrono::milliseconds true_time_ = 1'800'000'000s;
   Duration uptime_ = 1h;
   Duration suspended_time_{};
   Duration wall_error_{};
   std::optional<ClusterClock> cluster_clock_;
-  std::optional<SingleNodeClock> keeper_;
+  std::optional<SingleNodeClock> node_clock_;
 };
 
 TEST_F(SingleNodeClockTest, RestartsIgnoreJumpOfWallClock) {
@@ -111,8 +121,7 @@ TEST_F(SingleNodeClockTest, RestartsWaitUntilBackwardJumpDuringDowntimeIsCorrect
     start_node();
     EXPECT_FALSE(cluster_clock_->has_quorum());
     run_for(1h);
-    EXPECT_FALSE(cluster_clock_->has_quorum());
-    EXPECT_THAT(cluster_clock_->describe_problem(), testing::HasSubstr(path_.native()));
+    expect_refusal();
   }
   wall_error_ = 0s;
   run_for(1s);
@@ -150,19 +159,6 @@ TEST_F(SingleNodeClockTest, IgnoresJumpOfMonotonicClockIfWallClockIsSynchronized
   expect_true_time();
 }
 
-TEST_F(SingleNodeClockTest, WaitsAfterBootUntilClockThatIsBehindIsCorrected) {
-  start_node();
-  wall_error_ = -4min;
-  reboot_machine(3min);
-  EXPECT_FALSE(cluster_clock_->has_quorum());
-  // The wall clock passes the time in the file, and is still wrong.
-  run_for(2min);
-  EXPECT_FALSE(cluster_clock_->has_quorum());
-  wall_error_ = 0s;
-  run_for(1s);
-  expect_true_time();
-}
-
 TEST_F(SingleNodeClockTest, RestartCountsSuspension) {
   start_node();
   suspended_time_ = 8h;
@@ -171,63 +167,65 @@ TEST_F(SingleNodeClockTest, RestartCountsSuspension) {
   expect_true_time();
 }
 
-TEST_F(SingleNodeClockTest, WaitsForCorrectionOfWallClockAfterBoot) {
-  uptime_ = 10s;
-  wall_error_ = 25h;
+TEST_F(SingleNodeClockTest, WaitsAfterEveryBootForConfirmation) {
   start_node();
-  run_for(10s);
-  start_node();
-  EXPECT_FALSE(cluster_clock_->has_quorum());
-  wall_error_ = 0s;
-  run_for(40s);
-  expect_true_time();
-}
+  for (const Duration error : {0min, 7min, -4min, 1500min}) {
+    wall_error_ = error;
+    reboot_machine(1min);
+    run_for(1h);
+    start_node();
+    expect_refusal();
+    wall_error_ = 0s;
+    run_for(1s);
+    expect_refusal();
 
-TEST_F(SingleNodeClockTest, WaitsAfterBootsUntilClockThatIsAheadIsCorrected) {
-  start_node();
-  wall_error_ = 1h;
-  for (int boot_count = 0; boot_count < 2; ++boot_count) {
-    reboot_machine(3min);
-    run_for(1min);
-    EXPECT_FALSE(cluster_clock_->has_quorum());
-    EXPECT_THAT(cluster_clock_->describe_problem(), testing::HasSubstr(durable_path_.native()));
+    node_clock_->confirm_wall_clock();
+    expect_true_time();
+    start_node();
+    expect_true_time();
   }
-  wall_error_ = 0s;
-  run_for(1s);
-  expect_true_time();
 }
 
-TEST_F(SingleNodeClockTest, AcceptsShortDowntimeAfterLongRun) {
+TEST_F(SingleNodeClockTest, SynchronizationEndsWaitAfterBoot) {
   start_node();
-  true_time_ += 24h;
-  uptime_ += 24h;
-  start_node();
-  reboot_machine(9min);
-  expect_true_time();
-
-  // The file is current at this start, so only the periodic write renews it.
-  reboot_machine(0s);
-  run_for(24h);
-  reboot_machine(9min);
-  expect_true_time();
-}
-
-TEST_F(SingleNodeClockTest, AcceptsLongDowntimeOnceClockIsSynchronized) {
-  start_node();
+  wall_error_ = 7min;
   reboot_machine(24h);
-  EXPECT_FALSE(cluster_clock_->has_quorum());
+  expect_refusal();
+  wall_error_ = 0s;
   is_synchronized_ = true;
   run_for(1s);
   expect_true_time();
 }
 
-TEST_F(SingleNodeClockTest, DamagedDurableFileNeedsConfirmationByItsDeletion) {
-  std::ofstream(durable_path_).close();
+TEST_F(SingleNodeClockTest, ConfirmationAdoptsClockThatWasCorrectedDuringPause) {
   start_node();
-  EXPECT_FALSE(cluster_clock_->has_quorum());
-  std::filesystem::remove(durable_path_);
-  start_node();
+  wall_error_ = 3s;
+  run_for(1s);
+  wall_error_ = 0s;
+  run_for(4s);
+  expect_refusal();
+  node_clock_->confirm_wall_clock();
+  run_for(1s);
   expect_true_time();
+}
+
+TEST_F(SingleNodeClockTest, NodeWhosePeerLeavesNeedsConfirmationUnlessItHasAgreed) {
+  for (const Duration error : {1h, 0h, 1h}) {
+    wall_error_ = error;
+    start_node({.clock_by_node = {{NodeId{2}, NodeId{2}}}, .clock_count = 2});
+    cluster_clock_->set_sample(NodeId{2}, {true_time_, true_time_, get_time(), get_time()});
+    run_for(0s);
+    cluster_clock_->set_sources({.clock_count = 1});
+
+    if (error == 0h) {
+      run_for(1s);
+      expect_true_time();
+    } else {
+      expect_refusal();
+      run_for(1s);
+      expect_refusal();
+    }
+  }
 }
 
 }  // namespace

@@ -9,4 +9,4 @@ Found by a model-labelled tester in the [fix for backward jumps](backward-jump-d
 **Failed attempt.** A wall clock that agreed again with the steady time, as the monotonic clock continued it, confirmed that clock. [Equal jumps of both clocks](equal-clock-jumps-of-lone-node.md) give the same readings, and then expired records early.
 That loss is worse than a refusal, so the change was undone.
 
-**Open.** The node cannot tell the two cases apart without NTP. A restart ends the refusal.
+**Open.** The node cannot tell the two cases apart without NTP. `tandemkv clock confirm` ends the refusal without a restart, and the error names it.

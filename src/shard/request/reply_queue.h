@@ -23,6 +23,7 @@ class ReplyQueue {
              const ShardState& state)
       : environment_(environment), raft_(raft), leader_(leader), state_(state) {}
 
+  void send_shard_info(ConnectionId connection) const;
   void send_reply(ReplyAddress address, ClientReply reply);
   // Answers a read that waits for no commit. Takes result instead of copying reply.result.
   void send_read_reply(ReplyAddress address, ClientReply reply, ByteBuffer result);
@@ -51,7 +52,6 @@ class ReplyQueue {
   };
 
   void complete_reply(ReplyAddress address, ClientReply& reply) const;
-  void send_shard_info(ConnectionId connection) const;
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;

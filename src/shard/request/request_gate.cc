@@ -166,6 +166,9 @@ void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
   if (const Waiter* waiter = suspend_attempt(attempt)) {
     queues_.time_queue.emplace(deadline_ms, waiter->id);
     environment_.cluster_clock.request_samples();
+    if (environment_.cluster_clock.needs_confirmation()) {
+      replies_.send_shard_info(waiter->connection);  // Its advice explains the coming timeout.
+    }
   }
 }
 

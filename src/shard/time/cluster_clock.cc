@@ -92,8 +92,9 @@ void ClusterClock::set_sources(ClockSources sources) {
   const bool had_only_own_clock = has_only_own_clock();
   is_half_quorum_ &= sources.clock_count == sources_.clock_count;
   sources_ = std::move(sources);
-  if (had_only_own_clock && !has_only_own_clock()) {
-    steady_range_.reset();  // No peer limits its lower bound.
+  // No peer limits the lower bound yet, or none has ever agreed with the clock that remains.
+  if ((had_only_own_clock && !has_only_own_clock()) || is_synchronization_pending()) {
+    steady_range_.reset();
   }
   for (const auto& [clock, sample] : std::exchange(samples_, {})) {
     set_sample(sample.peer, sample);
@@ -174,7 +175,10 @@ void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
   const bool is_agreed = range.max_upper - range.lower <= agreement_tolerance;
   const bool is_wall_clock_correct =
       is_agreed && limit_offset(wall_offset, range.lower, range.max_upper) == wall_offset;
-  is_confirmed_ |= is_agreed && !is_half_quorum_;
+  if (is_agreed && !is_half_quorum_) {
+    is_confirmed_ = true;
+    synchronization_problem_.clear();
+  }
   steady_offset_ = is_wall_clock_correct
                        ? wall_offset
                        : limit_offset(steady_offset_, range.lower, range.max_upper);
@@ -185,11 +189,10 @@ void ClusterClock::update_bounds() {
   if (is_elapsed_time_ambiguous()) [[unlikely]] {
     return;
   }
-  const bool is_synchronization_pending = !synchronization_problem_.empty();
-  set_steady_time(is_synchronization_pending ? clock_.get_wall_time() : get_steady_time());
+  set_steady_time(is_synchronization_pending() ? clock_.get_wall_time() : get_steady_time());
   choose_quorum_size();
   const std::size_t quorum_size = get_quorum_size();
-  if (samples_.size() + 1 < quorum_size || is_synchronization_pending) {
+  if (samples_.size() + 1 < quorum_size || is_synchronization_pending()) {
     steady_range_.reset();
     return;
   }
@@ -278,22 +281,18 @@ Duration ClusterClock::get_wall_clock_error() const {
 }
 
 std::string ClusterClock::describe_problem() const {
-  if (!synchronization_problem_.empty()) {
-    return synchronization_problem_;
-  }
-  if (is_elapsed_time_ambiguous()) {
-    return "its clock has advanced less than its monotonic clock, and NTP has not synchronized it; "
-           "correct the clock, or if it is correct, delete the node's .clock files in its runtime "
-           "and data directories, and restart the node";
+  if (needs_confirmation()) {
+    return fmt::format(
+        "{}, and NTP has not synchronized it; check that it is correct, and run `tandemkv clock "
+        "confirm`",
+        is_synchronization_pending() ? synchronization_problem_
+                                     : "its clock has advanced less than its monotonic clock");
   }
   if (const Duration error = get_wall_clock_error(); abs(error) > max_wall_clock_error) {
-    return fmt::format("its clock is {:.1f} s {} the cluster time{}",
-                       std::chrono::duration<double>(abs(error)).count(),
-                       error > 0s ? "ahead of" : "behind",
-                       has_only_own_clock() ? "; if the clock is correct, delete the node's .clock "
-                                              "files in its runtime and data directories, and "
-                                              "restart the node"
-                                            : "");
+    return fmt::format(
+        "its clock is {:.1f} s {} the cluster time{}",
+        std::chrono::duration<double>(abs(error)).count(), error > 0s ? "ahead of" : "behind",
+        has_only_own_clock() ? "; if the clock is correct, run `tandemkv clock confirm`" : "");
   }
   if (get_bounds().is_precise) {
     return {};

@@ -58,12 +58,19 @@ class ClusterClock {
   void set_failure_timeout(Duration failure_timeout);
   void set_sources(ClockSources sources);
 
-  // These four are for the only node of a cluster, whose clock no peer outvotes.
+  // These are for the only node of a cluster, whose clock no peer outvotes.
   void set_steady_time(Duration time);
   // Unless problem is empty, the steady time follows each jump of the wall clock, and there are no
-  // bounds.
+  // bounds. That holds only while the node has no other clock, and ends if a majority agrees.
   void set_synchronization_problem(std::string problem) {
     synchronization_problem_ = std::move(problem);
+  }
+  [[nodiscard]] bool has_synchronization_problem() const {
+    return !synchronization_problem_.empty();
+  }
+  // True while only NTP or an operator can give the node its bounds back.
+  [[nodiscard]] bool needs_confirmation() const {
+    return is_synchronization_pending() || is_elapsed_time_ambiguous();
   }
   // Without is_synchronized, NTP is assumed to have synchronized the wall clock.
   void set_synchronization_check(std::function<bool()> is_synchronized);
@@ -125,6 +132,9 @@ class ClusterClock {
   };
 
   [[nodiscard]] Duration get_monotonic_time() const { return clock_.get_time().time_since_epoch(); }
+  [[nodiscard]] bool is_synchronization_pending() const {
+    return has_only_own_clock() && has_synchronization_problem();
+  }
   [[nodiscard]] std::size_t get_majority_size() const { return sources_.clock_count / 2 + 1; }
   [[nodiscard]] std::size_t get_quorum_size() const {
     return get_majority_size() - (is_half_quorum_ ? 1 : 0);

@@ -9,7 +9,7 @@ import urllib.request
 
 import pytest
 from cluster_fixtures import BIN_DIRECTORY, reserve_ports
-from fake_time import set_offset, shift_clocks
+from fake_time import report_clock_error, set_offset, shift_clocks
 from tandemkv import AsyncClient, Client, ConditionFailedError, Request
 
 DAY_SECONDS = 24 * 3600
@@ -131,25 +131,24 @@ def test_export_lists_no_expired_record_while_two_clocks_disagree(make_cluster, 
         "restore", backup_path, "--overwrite", "--dry-run")
 
 
-@pytest.mark.skipif(subprocess.run([*UNSHARE_TIME, "true"]).returncode != 0,
-                    reason="time namespaces are unavailable")
 def test_backup_names_no_time_while_only_node_waits_for_ntp(make_cluster, tmp_path):
     cluster = make_cluster("--nodes", "1", "--shards", "2")
     cluster.run_client_command("set", "player:1", "coins", "5")
     backup_path = str(tmp_path / "backup")
-    # The node waits for 60 s after the simulated boot, which a loaded machine can exceed.
-    for _ in range(3):
-        cluster.signal_nodes(signal.SIGKILL)
-        for path in cluster.runtime_directory.iterdir():
-            path.unlink()
-        uptime_seconds = int(time.clock_gettime(time.CLOCK_BOOTTIME))
-        subprocess.run([*UNSHARE_TIME, f"--boottime=-{uptime_seconds}", BIN_DIRECTORY / "tandemkv",
-                        "cluster", "start", "--data-directory", cluster.directory],
-                       env=cluster.environment, check=True)
-        output = cluster.run_client_command("backup", backup_path)
-        if "waits for NTP" in cluster.run_client_command("status"):
-            break
-        (tmp_path / "backup").unlink()
+    cluster.signal_nodes(signal.SIGKILL)
+    for path in cluster.runtime_directory.glob("*.clock"):
+        path.unlink()
+    # `cluster start` would confirm the clock.
+    with (report_clock_error(cluster.environment, 16),
+          subprocess.Popen([BIN_DIRECTORY / "tandemkv", "server", "--config", cluster.config_path,
+                            "--node-id=1", "--data-directory", cluster.directory / "node-1/data"],
+                           env=cluster.environment) as node):
+        try:
+            cluster.run_client_command("get", "player:1", "coins", "--timeout-ms=60000")
+            assert "clock confirm" in cluster.run_client_command("status")
+            output = cluster.run_client_command("backup", backup_path)
+        finally:
+            node.kill()
     assert output.endswith(" as of an unknown time.\n")
     assert " as of an unknown time" in cluster.run_tandemkv("verify-backup", backup_path)
 
