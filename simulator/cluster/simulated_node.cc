@@ -23,7 +23,8 @@ SimulatedNode::SimulatedNode(Scheduler& scheduler, Network& network, const Clust
                 .handle_failure = [this] { schedule_exit(); },
                 .segment_bytes = config.settings.wal_segment_bytes,
                 .has_table_store = has_table_store,
-                .accepts_wal_damage = config.replica_count > 1}) {
+                .accepts_wal_damage = config.replica_count > 1,
+                .get_time = [&scheduler] { return scheduler.get_time(); }}) {
   set_disk_latency(normal_disk_latency);
 }
 

@@ -64,6 +64,7 @@ using DiskChange =
 struct SimulatedMarker : WalMarker {
   std::map<std::pair<std::uint64_t, std::uint64_t>, WalPosition>
       directory_ends;  // By directory id and log id.
+  Instant write_time;
 };
 
 class SimulatedTables;

@@ -28,6 +28,7 @@ struct SimulatedStorageOptions {
   // Each operation takes a uniformly distributed time in this range.
   Duration min_latency = std::chrono::microseconds(100);
   Duration max_latency = std::chrono::milliseconds(1);
+  std::function<Instant()> get_time = [] { return Instant(); };  // For the marker's age.
 };
 
 enum class DiskOperation { Read, WalWrite, StoreWrite };

@@ -54,6 +54,7 @@ void SimulatedWalDisk::start_job(DiskQueue queue, std::function<void()> job,
 void SimulatedWalDisk::write_marker(const WalMarker& marker) {
   SimulatedMarker& file = machine_->marker ? *machine_->marker : machine_->marker.emplace();
   static_cast<WalMarker&>(file) = marker;
+  file.write_time = machine_->options.get_time();
   file.directory_ends[{machine_->durable.directory_id, marker.durable_end.log_id}] =
       marker.durable_end.position;
 }

@@ -35,6 +35,10 @@ class SimulatedWalDisk : public WalDisk {
   void start_job(DiskQueue queue, std::function<void()> job,
                  std::function<void()> completion) override;
   std::optional<WalMarker> read_marker() override { return machine_->marker; }
+  Duration get_marker_age() override {
+    return machine_->marker ? machine_->options.get_time() - machine_->marker->write_time
+                            : Duration::zero();
+  }
   void write_marker(const WalMarker& marker) override;
   std::optional<WalPosition> read_directory_end(std::uint64_t log_id) override;
   Result<WalBoundary> read_end_record(std::uint64_t log_id) override {

@@ -246,7 +246,8 @@ void add_shard_commands(CLI::App& program) {
   vouch.add_flag("--disk-is-current", options->is_confirmed,
                  "The disk was not restored from a copy or a snapshot");
   vouch.add_flag("--former-machine-is-reset", options->is_former_machine_reset,
-                 "Each machine that a node has left has since rebooted, or is gone for good");
+                 "No node has moved, or each machine that one has left has since rebooted or is "
+                 "gone. Otherwise the vouch waits until the node has run for 150 s");
   CLI::App& compare =
       add_command("compare", "Compare the state hashes of replicas at one log index", run_compare);
   for (CLI::App* command : {&vouch, &compare}) {

@@ -3,12 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/check.h"
 
 namespace tandemkv {
 namespace {
+
+constexpr std::string_view former_machine_advice =
+    "pass --former-machine-is-reset if the node has not moved, or if each machine that it has left "
+    "has rebooted or is gone";
 
 // An excluded replica is known to have lost state, so no declaration can make it current (V3).
 // The exception is one whose WAL has only ended before the marker, which another copy can cause.
@@ -37,24 +43,50 @@ Result<VouchCounts> DiskVoucher::vouch_for_replicas(const VouchRequest& request)
     }
     if (request.is_unchecked ? !lacks_only_vouch(*replica) : !is_vouchable(state)) {
       excluded_count += state.get_trust() == Trust::Excluded ? 1 : 0;
-    } else if (state.has_former_machine() && !request.is_former_machine_reset) {
-      // V10. With the voters that are down, that machine would be a second verified majority.
-      return Status{
-          ErrorCode::InvalidArgument,
-          "may have been verified on another machine or with another runtime directory, where it "
-          "could start again and serve old values; start the missing voters, or else pass "
-          "--former-machine-is-reset once any such machine has rebooted or lost the node's marker"};
+    } else if (!state.has_expiring_marker() && !request.is_former_machine_reset) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "was last verified by a release before 0.4.0, whose marker never expires, "
+                        "so a former machine could serve old values at any time; {}",
+                        former_machine_advice);
     } else {
       replicas.push_back(replica);
     }
   }
+  if (!replicas.empty() && !request.is_former_machine_reset &&
+      get_remaining_wait() > Duration::zero()) {
+    for (const Replica* replica : replicas) {
+      pending_vouches_[replica->get_shard()] = replica->get_raft_state().get_trust();
+    }
+    return make_error(ErrorCode::Unavailable,
+                      "the vouch takes effect by itself in {} s, when no former machine can serve "
+                      "old values any more, unless the node restarts; to skip that wait, {}",
+                      std::chrono::ceil<std::chrono::seconds>(get_remaining_wait()).count(),
+                      former_machine_advice);
+  }
   for (Replica* replica : replicas) {
+    pending_vouches_.erase(replica->get_shard());
     replica->get_raft().vouch_for_disk();
   }
   return VouchCounts{replicas.size(), excluded_count};
 }
 
+// A vouch does not cover what the node has learned about the disk since.
+void DiskVoucher::apply_pending_vouches() {
+  std::erase_if(pending_vouches_, [&](const auto& item) {
+    const Replica* const replica = replicas_.find_replica(item.first);
+    return replica == nullptr || replica->get_raft_state().get_trust() != item.second ||
+           !is_vouchable(replica->get_raft_state());
+  });
+  if (get_remaining_wait() <= Duration::zero()) {
+    for (const auto& [shard, trust] : std::exchange(pending_vouches_, {})) {
+      spdlog::warn("the operator's vouch for shard {} takes effect", shard);
+      replicas_.find_replica(shard)->get_raft().vouch_for_disk();
+    }
+  }
+}
+
 void DiskVoucher::run_timers() {
+  apply_pending_vouches();
   if (settings_.trust_disks_after_reboot) {
     trust_waiting_replicas();
   }

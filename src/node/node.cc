@@ -64,7 +64,6 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
       identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_),
       disk_voucher_(config_.settings, environment.clock, worker_.get_replica_set()) {
   environment.memory_budget.set_node_limits(config_.settings);
-  links_.set_machine_id(environment.machine_id);
 }
 
 Result<std::unique_ptr<Node>> Node::open_node(ClusterConfig config, NodeId id,
@@ -179,7 +178,7 @@ Instant Node::run_pending_work() {
   worker_.run_requests();
   const Instant due_time = next_tick_time_;
   const bool is_tick_due = schedule_tick();
-  Instant wake_time = next_tick_time_;
+  Instant wake_time = std::min(next_tick_time_, renew_marker());
   if (is_ready()) {
     connections_->start_accepting();
     wake_time = std::min(wake_time, identity_poll_->run_pending_work());
@@ -196,6 +195,15 @@ Instant Node::run_pending_work() {
     links_.spread_settings();  // The client's callbacks may have changed the map.
   }
   return std::min(wake_time, worker_.run_storage_work());
+}
+
+// V4. The ticks suffice for this, unless failure_timeout is very long.
+Instant Node::renew_marker() {
+  if (abs(get_time() - marker_time_) >= std::chrono::seconds(1)) {
+    marker_time_ = get_time();
+    environment_.wal.renew_marker();
+  }
+  return marker_time_ + marker_lifetime / 10;
 }
 
 // An idle node ticks only as often as its heartbeats must, since wake-ups are all that it costs.

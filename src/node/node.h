@@ -16,7 +16,6 @@ struct NodeEnvironment {
   RecordStore& store;
   MemoryBudget& memory_budget;    // The node sets its limits. The transport may share it.
   std::uint64_t random_seed = 0;  // Must differ at every start: it yields the boot id.
-  std::uint64_t machine_id = 0;   // V10: identifies the machine's runtime marker across reboots.
 };
 
 // One process with its identity, cluster map, links and worker, without I/O or threads. The server
@@ -68,6 +67,7 @@ class Node {
   // For the node's own requests.
   [[nodiscard]] ClientCore& get_client() { return client_; }
   [[nodiscard]] DiskVoucher& get_disk_voucher() { return disk_voucher_; }
+  [[nodiscard]] const DiskVoucher& get_disk_voucher() const { return disk_voucher_; }
   [[nodiscard]] NodeIdentity& get_identity() { return identity_; }
   [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
   [[nodiscard]] const IdentityPoll& get_identity_poll() const { return *identity_poll_; }
@@ -93,6 +93,8 @@ class Node {
   bool schedule_tick();
   void run_timers(Duration lateness);
   void spread_epoch();
+  // Returns the latest time for the next call.
+  Instant renew_marker();
   void spread_cluster_version();
   // V4: these let other nodes notice an old disk of sole replicas.
   void announce_wal_end();
@@ -124,6 +126,7 @@ class Node {
   Instant next_tick_time_;
   Instant active_time_;               // Of the last request, WAL write or change of a link.
   std::uint64_t activity_count_ = 0;  // Of those, at that time.
+  Instant marker_time_;
   Instant link_refresh_time_ = Instant::min();
 };
 

@@ -52,8 +52,6 @@ class PeerChannel {
   bool take_write_rate_notice() { return std::exchange(has_write_rate_notice_, false); }
   [[nodiscard]] NodeLoad& get_own_load() { return own_state_.load; }
   void set_boot_id(BootId boot_id) { own_state_.boot_id = boot_id; }
-  [[nodiscard]] std::uint64_t get_machine_id() const { return machine_id_; }
-  void set_machine_id(std::uint64_t machine_id) { machine_id_ = machine_id; }
 
   void send_message(const PeerState& peer, const auto& message) {
     transport_.send_message(peer.connection, message);
@@ -94,7 +92,6 @@ class PeerChannel {
   bool has_write_rate_notice_ = false;
 
  private:
-  std::uint64_t machine_id_ = 0;
   NodeId stream_node_ = NodeId::None;  // The receiver of stream_reply_, unless that has been sent.
   StreamReply stream_reply_;
   bool is_stream_reply_awaited_ = false;

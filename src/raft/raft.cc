@@ -28,10 +28,8 @@ void Raft::finish_recovery() {
   } else if (term < state_.get_term()) {
     election_.stop_campaign();  // The election of its term may be about to succeed.
   }
-  if (state_.get_trust() == Trust::Verified &&
-      state_.get_hard_state().verified_machine_id != environment_.peers.get_machine_id()) {
-    state_.set_trust(
-        Trust::Verified);  // An earlier release has verified it, or the host's name has changed.
+  if (state_.get_trust() == Trust::Verified && !state_.has_expiring_marker()) {
+    state_.set_trust(Trust::Verified);  // This start has replaced the marker of an earlier release.
   }
 }
 

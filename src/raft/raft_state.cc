@@ -51,14 +51,14 @@ void RaftState::set_trust(Trust trust) {
   hard_state.verified_boot_id =
       trust == Trust::Verified ? environment_.peers.get_own_state().boot_id : BootId::None;
   if (trust == Trust::Verified || hard_state.term == Term::None) {
-    hard_state.verified_machine_id = environment_.peers.get_machine_id();
+    hard_state.marker_lifetime_s = marker_lifetime.count();
   }
   set_hard_state(hard_state);
 }
 
-// An earlier release has recorded no machine, so it may have been any.
-bool RaftState::has_former_machine() const {
-  return hard_state_.verified_machine_id != environment_.peers.get_machine_id();
+bool RaftState::has_expiring_marker() const {
+  static_assert(marker_lifetime.count() % 2 == 0);
+  return hard_state_.marker_lifetime_s == marker_lifetime.count();
 }
 
 void RaftState::vouch_for_disk() {

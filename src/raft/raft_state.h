@@ -37,8 +37,8 @@ class RaftState {
   void set_hard_state(const HardState& hard_state);
   void set_trust(Trust trust);
   void vouch_for_disk();
-  // V10: a marker on another machine may still verify a copy of this replica.
-  [[nodiscard]] bool has_former_machine() const;
+  // V10: false if the replica was last verified under a marker that never expires.
+  [[nodiscard]] bool has_expiring_marker() const;
   // V10: call with the boot id that a view, which is not older than this replica's last, has for
   // it.
   void check_boot_id(BootId boot_id);

@@ -27,7 +27,9 @@ struct HardState {
   // V4: only the runtime marker has caused the exclusion, so an operator can vouch for the replica.
   bool is_exclusion_revocable = false;
   View announced_view;  // V10: the latest that a leader has announced before the log had it.
-  std::uint64_t verified_machine_id = 0;  // V10: where the replica was last verified. 0 if unknown.
+  // V10: marker_lifetime under the program that last verified the replica. A release whose marker
+  // never expires has stored 0 or an odd number here.
+  std::uint64_t marker_lifetime_s = 0;
   // D3: one more than the generation whose cells are diverged, or 0. The store may lack that.
   std::uint64_t diverged_generation_number = 0;
   // L4: the end of the log before a bad entry was discarded, until the replica is verified again.
@@ -40,7 +42,7 @@ struct HardState {
     visit.visit_added(self.store_generation);
     visit.visit_added(self.is_exclusion_revocable);
     visit.visit_added(self.announced_view);
-    visit.visit_added(self.verified_machine_id);
+    visit.visit_added(self.marker_lifetime_s);
     visit.visit_added_if(self.diverged_generation_number != 0 || self.lost_position.is_set(),
                          self.diverged_generation_number);
     visit.visit_added_if(self.lost_position.is_set(), self.lost_position);

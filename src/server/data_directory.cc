@@ -4,11 +4,9 @@
 #include <fmt/ranges.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/utsname.h>
 #include <sys/vfs.h>
 
 #include <cerrno>
-#include <set>
 
 #include "common/check.h"
 #include "common/files.h"
@@ -115,27 +113,6 @@ Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_
     rename(old_path, path);
   }
   return path;
-}
-
-// A clone of a virtual machine differs only in its network devices, and a container only in its
-// name.
-std::uint64_t compute_machine_id(const std::filesystem::path& marker_path) {
-  struct utsname names = {};
-  ::uname(&names);
-  std::set<std::string> parts = {names.nodename, weakly_canonical(marker_path).native()};
-  const auto add_file = [&](const std::filesystem::path& path) {
-    if (const Result<std::string> contents = read_file(path, 4096); contents.is_ok()) {
-      parts.insert(*contents);
-    }
-  };
-  add_file("/etc/machine-id");
-  std::error_code error;
-  for (const auto& interface : std::filesystem::directory_iterator("/sys/class/net", error)) {
-    if (exists(interface.path() / "device", error)) {
-      add_file(interface.path() / "address");
-    }
-  }
-  return hash_bytes(fmt::format("{}", fmt::join(parts, "\n"))) | 1;
 }
 
 }  // namespace tandemkv

@@ -31,7 +31,4 @@ Result<std::filesystem::path> prepare_marker_path(std::filesystem::path runtime_
                                                   std::string_view identity,
                                                   std::string_view address);
 
-// V10. Is the same after a reboot, and differs where a start would use another marker file.
-std::uint64_t compute_machine_id(const std::filesystem::path& marker_path);
-
 }  // namespace tandemkv

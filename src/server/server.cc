@@ -19,6 +19,7 @@
 #include "runtime/disk_space.h"
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
+#include "runtime/system_clocks.h"
 #include "server/clock_synchronization.h"
 #include "server/data_directory.h"
 #include "server/founder_lookup.h"
@@ -41,7 +42,6 @@ struct Storage {
   FileSystems file_systems;
   std::unique_ptr<Wal> wal;
   std::unique_ptr<RecordStore> store;
-  std::uint64_t machine_id = 0;
   std::filesystem::path marker_path;
 };
 
@@ -88,8 +88,8 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   if (!wal.is_ok()) {
     return wal.get_status();
   }
-  return Storage{std::move(*lock),  std::move(file_systems),          std::move(*wal),
-                 std::move(*store), compute_machine_id(*marker_path), *marker_path};
+  return Storage{std::move(*lock), std::move(file_systems), std::move(*wal), std::move(*store),
+                 *marker_path};
 }
 
 HttpEndpoint::Page make_health_page(const Node& node, const Security& security) {
@@ -123,15 +123,9 @@ void add_process_report(const Security& security, NodeReport& report) {
   }
 }
 
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-}
-
 // A fraction of the cost of the precise clock, which matters once per request. It ticks every few
 // ms.
-Duration read_coarse_clock() { return read_clock(CLOCK_MONOTONIC_COARSE); }
+Duration read_coarse_clock() { return read_system_clock(CLOCK_MONOTONIC_COARSE); }
 
 // Returns when a planned stop is complete or has timed out, or at a second signal.
 void serve_until_signal(EventLoop& loop, const SignalWatcher& signals, Node& node) {
@@ -194,11 +188,10 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   }
   loop.update_time();
   HeapReserve heap_reserve(loop, config.settings);
-  const Result<std::unique_ptr<Node>> node =
-      Node::open_node(std::move(node_config), options.node_id,
-                      {loop, transport, *storage->wal, *storage->store, memory_budget,
-                       make_random_seed(), storage->machine_id},
-                      std::bind_front(&HeapReserve::follow_usage, &heap_reserve));
+  const Result<std::unique_ptr<Node>> node = Node::open_node(
+      std::move(node_config), options.node_id,
+      {loop, transport, *storage->wal, *storage->store, memory_budget, make_random_seed()},
+      std::bind_front(&HeapReserve::follow_usage, &heap_reserve));
   if (!node.is_ok()) {
     return node.get_status();
   }
@@ -217,9 +210,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   RecordConverter record_converter(**node);
   admin.get_map_controller().is_shard_converted =
       std::bind_front(&RecordConverter::is_shard_converted, &record_converter);
-  SingleNodeClock single_node_clock(
-      get_runtime_path(".clock"), (*node)->get_cluster_clock(), loop,
-      [] { return read_clock(CLOCK_BOOTTIME); }, is_clock_synchronized);
+  SingleNodeClock single_node_clock(get_runtime_path(".clock"), (*node)->get_cluster_clock(), loop,
+                                    read_uptime, is_clock_synchronized);
   if ((*node)->has_cluster()) {
     single_node_clock.recover_time();
   }
@@ -259,7 +251,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   // Only now, since the threads of recovery would inherit the loop's core.
   CorePinner core_pinner(options.loop_core, wal_commit_thread_name);
   (*node)->get_fitness_monitor().set_loop_time_source([&] {
-    return LoopTimes{loop.get_idle_time(), read_clock(CLOCK_THREAD_CPUTIME_ID),
+    return LoopTimes{loop.get_idle_time(), read_system_clock(CLOCK_THREAD_CPUTIME_ID),
                      core_pinner.get_stolen_share()};
   });
   if (Status status = options.loop_core ? pin_thread(*options.loop_core) : Status();

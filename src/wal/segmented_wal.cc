@@ -94,6 +94,12 @@ std::string SegmentedWal::start_writing() {
   return encode_cursor(start);
 }
 
+void SegmentedWal::renew_marker() {
+  if (condition_ != WalCondition::Old || durable_batch_ > 0) {
+    disk_.write_marker({durable_end_, boot_id_});
+  }
+}
+
 Result<WalRecovery> SegmentedWal::replay_batches(
     std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
     const std::function<void(std::string_view)>& handle_frame) {
@@ -109,6 +115,7 @@ Result<WalRecovery> SegmentedWal::replay_batches(
   }
   bool contains_end_record = end_record->position <= start.position;
   const std::optional<WalMarker> marker = disk_.read_marker();
+  const bool is_marker_expired = disk_.get_marker_age() >= marker_lifetime;
   WalReader reader(disk_, pool_.get_segments(), end_, recovery_readahead_bytes);
   reader.enable_prefetching();
   bool has_cursor_batch = false;
@@ -166,7 +173,8 @@ Result<WalRecovery> SegmentedWal::replay_batches(
                         "cannot read the WAL batch at offset {} of segment {} again",
                         last_batch_start.offset, last_batch_start.segment);
     }
-    return WalRecovery{WalCondition::Current, marker->boot_id};
+    return is_marker_expired ? WalRecovery{WalCondition::Unknown, fresh_boot_id}
+                             : WalRecovery{WalCondition::Current, marker->boot_id};
   }
   // A marker of another log, or one that this WAL has passed, was left by a start on other files,
   // and does not tell which files are newer. Only a sole replica cannot leave that to a leader.

@@ -24,6 +24,7 @@ class SegmentedWal final : public Wal {
       std::string_view cursor, WalPosition min_end, BootId fresh_boot_id,
       const std::function<void(std::string_view)>& handle_frame) override;
   std::string start_writing() override;
+  void renew_marker() override;
   ByteBuffer& get_open_buffer() override { return open_buffer_; }
   [[nodiscard]] BatchNumber get_open_batch() const override { return open_batch_; }
   [[nodiscard]] BatchNumber get_durable_batch() const override { return durable_batch_; }

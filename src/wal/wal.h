@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -17,9 +18,13 @@ namespace tandemkv {
 // Numbers the group commits of one process from 1.
 using BatchNumber = std::uint64_t;
 
+// V4. A machine cannot tell whether the node has run elsewhere since, so an older marker no longer
+// shows that the WAL is current. It still shows that one is old.
+inline constexpr std::chrono::seconds marker_lifetime{120};
+
 enum class WalCondition : std::uint8_t {
   Empty,    // There was no cursor.
-  Current,  // V4: the WAL contains the position in the runtime marker.
+  Current,  // V4: the WAL contains the position in the runtime marker, which has not expired.
   Unknown,  // V1: the WAL is intact up to at most a torn tail, and no marker applies to it.
   Old,      // V4: the WAL is intact, but ends before the marker of its log.
   Damaged,  // V3: the WAL is corrupt.
@@ -62,6 +67,8 @@ class Wal {
   // giving the same condition until release_segments. After Old, the marker stays unchanged until
   // the first batch is durable.
   virtual std::string start_writing() = 0;
+  // Restarts marker_lifetime, as each durable batch does.
+  virtual void renew_marker() = 0;
 
   // The contents of the open batch, to which the caller appends whole frames.
   virtual ByteBuffer& get_open_buffer() = 0;

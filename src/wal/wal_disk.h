@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/byte_buffer.h"
+#include "common/types.h"
 #include "wal/wal_format.h"
 
 namespace tandemkv {
@@ -70,6 +71,8 @@ class WalDisk {
   // Neither blocks. A write is atomic and survives the process but not a reboot.
   virtual std::optional<WalMarker> read_marker() = 0;
   virtual void write_marker(const WalMarker& marker) = 0;
+  // The time since the last write, suspensions included.
+  virtual Duration get_marker_age() = 0;
   // The position of the last marker of log_id that was written for this directory, as opposed to a
   // copy of it.
   virtual std::optional<WalPosition> read_directory_end(std::uint64_t log_id) = 0;

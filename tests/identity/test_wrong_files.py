@@ -184,17 +184,17 @@ def test_vouch_skips_disk_that_has_lost_all_batches_since_its_reboot():
         expect_coins(cluster, 150)
 
 
-def test_vouch_refuses_moved_node_until_its_former_machine_is_reset(cluster):
-    former_environment = cluster.environment
-    cluster.environment = former_environment | {
-        "TANDEMKV_RUNTIME_DIRECTORY": str(cluster.runtime_directory / "new-machine")}
-    cluster.spawn_nodes(1)
-    cluster.environment = former_environment
-    cluster.spawn_nodes(2)
+def test_vouch_waits_unless_the_former_machine_is_reset(cluster):
+    # Nothing tells a reboot from a start on a clone of the machine.
+    for path in cluster.runtime_directory.glob("*.marker"):
+        if str(path) in (cluster.directory / "node-1.log").read_text():
+            path.unlink()
+    cluster.spawn_nodes(1, 2)
     wait_until(lambda: cluster.get_status()["shards"][0]["vouchable_nodes"] == [1])
     for target in ("1", "--all"):
-        assert "--former-machine-is-reset" in cluster.get_error(
-            "shard", "vouch", target, "--disk-is-current")
+        error = cluster.get_error("shard", "vouch", target, "--disk-is-current")
+        assert "takes effect by itself in" in error and "--former-machine-is-reset" in error
+    assert "vouch takes effect 150 s after" in cluster.run_client_command("status")
     assert cluster.get_status()["shards"][0]["vouchable_nodes"] == [1]
 
     cluster.run_client_command(

@@ -1,15 +1,15 @@
 """`shard vouch` accepts a moved node without --former-machine-is-reset, and old values return.
 
-Promise (docs/operations.md, docs/guarantees.md): both forms of `shard vouch` refuse a node whose
-disk has moved to another machine, unless the operator declares the former machine reset. A minority
-of old disks then loses no strong write.
+Promise (docs/operations.md, docs/guarantees.md): a vouch takes effect only once the marker of a
+former machine has expired, or the operator declares that machine reset. A minority of old disks
+then loses no strong write.
 Steps: three nodes. Write coins=100 and kill node 3. Move node 1 to another machine, and vouch for
 its current disk. Write coins=150. Kill all nodes. Start node 1 on its former machine, which has not
 rebooted, and node 3. Read. The scenario is one of:
 - clone (default): the new machine has the host name, /etc/machine-id and runtime path of the former
   one, like a virtual machine that is made from a snapshot of its disk.
 - upgrade: the cluster runs PREVIOUS_RELEASE_DIRECTORY, and only the new machine has this build.
-Expected: the vouch is refused until the former machine has been reset, which the script then does.
+Expected: the vouch has no effect until the former machine is reset, which the script then does.
 The reads are refused, or return 150. Got: the vouch is accepted, and they return 100.
 --control: the new machine has another runtime path, and all machines have this build.
 """

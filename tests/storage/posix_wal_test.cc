@@ -18,6 +18,7 @@
 #include "common/files.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_operations.h"
+#include "runtime/system_clocks.h"
 #include "tests/storage/exit_support.h"
 #include "tests/storage/storage_support.h"
 #include "tests/support/temporary_directory.h"
@@ -127,6 +128,23 @@ TEST(PosixWalStartDeathTest, NeedsDurableAncestorsAndUncachedSegments) {
   };
   EXPECT_EXIT(open_without_call(SYS_fsync), testing::ExitedWithCode(2), "cannot sync");
   EXPECT_EXIT(open_without_call(SYS_fadvise64), testing::ExitedWithCode(1), "cached pages");
+}
+
+TEST_F(PosixWalTest, MarkerExpiresUnlessEarlierReleaseHasWrittenIt) {
+  constexpr std::streamoff time_offset = 1096;  // See docs/disk-format.md.
+  const auto restart_with_age = [&](Duration age) {
+    const Duration uptime = read_uptime() - age;
+    std::fstream(options_.marker_file)
+        .seekp(time_offset)
+        .write(reinterpret_cast<const char*>(&uptime), sizeof uptime);
+    return restart_process().condition;
+  };
+  EXPECT_EQ(restart_with_age(marker_lifetime / 2), WalCondition::Current);
+  EXPECT_EQ(restart_with_age(marker_lifetime), WalCondition::Unknown);
+  EXPECT_EQ(restart_process().condition, WalCondition::Current);
+  EXPECT_EQ(restart_with_age(-marker_lifetime), WalCondition::Unknown);
+  resize_file(options_.marker_file, time_offset);
+  EXPECT_EQ(restart_process().condition, WalCondition::Current);
 }
 
 TEST_F(PosixWalTest, MarkerDecidesWhetherBootIdIsKept) {

@@ -24,4 +24,4 @@ On another one the node refuses the vouch, until the operator declares with `--f
 Up to the write, nodes 1 and 2 have the same inputs in A and B, so they acknowledge it in B. The former machine and node 3 have the same inputs in B and C, so they serve in B, without that write.
 Only the operator can tell A from B. Requiring `--former-machine-is-reset` for every vouch would detect nothing more. It would break every recovery procedure, and once the flag is in all of them, it also disables the check that does detect other moves.
 
-**Test.** `test_vouch_refuses_moved_node_until_its_former_machine_is_reset` in `tests/identity/test_wrong_files.py`.
+That proof assumed that a vouch takes effect at once. [A marker that expires](vouch-misses-former-machine.md) has replaced the comparison of machines.

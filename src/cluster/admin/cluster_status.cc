@@ -57,6 +57,11 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
     }
     ++up_count;
     excluded_count += replica->second->trust == Trust::Excluded ? 1 : 0;
+    if (replica->second->is_vouch_pending) {
+      problems.add_node(
+          "vouch takes effect 150 s after the node's start, or with --former-machine-is-reset",
+          voter);
+    }
     const bool is_flagged = replica->second->is_exclusion_revocable;
     if (is_flagged && !old_disks.contains(voter)) {
       vouch_advice += fmt::format(

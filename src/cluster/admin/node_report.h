@@ -44,6 +44,7 @@ struct ReplicaReport {
   bool is_suspended = false;            // V8
   bool has_log_conflict = false;        // V12
   bool is_exclusion_revocable = false;  // V4
+  bool is_vouch_pending = false;        // V10
   // Of a leader only.
   std::vector<FollowerReport> followers;
   std::uint64_t waiting_request_count = 0;
@@ -117,7 +118,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, lead
                                                 view_index, voters, stored_indexes, followers,
                                                 waiting_request_count, condition, scrub_time_ms,
                                                 hash_mismatch, is_suspended, has_log_conflict,
-                                                is_exclusion_revocable, unreplayed_count)
+                                                is_exclusion_revocable, is_vouch_pending,
+                                                unreplayed_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, legacy_nodes, process, map_version, replica_count, leader_count, leaderless_count,

@@ -82,6 +82,7 @@ ReplicaReport build_replica_report(const Node& node, Replica& replica) {
   report.scrub_time_ms = replica.get_integrity().get_scrub_time_ms();
   report.is_suspended = replica.get_raft().is_suspended();
   report.is_exclusion_revocable = state.get_hard_state().is_exclusion_revocable;
+  report.is_vouch_pending = node.get_disk_voucher().is_vouch_pending(replica.get_shard());
   report.has_log_conflict = !state.get_log_conflicts().empty();
   if (const ShardLeader* leader = replica.get_leader()) {
     report.hash_mismatch = replica.get_committed_mismatch().description;

@@ -12,6 +12,7 @@
 
 #include "common/files.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/system_clocks.h"
 
 namespace tandemkv {
 namespace {
@@ -31,6 +32,7 @@ struct MarkerFile::Contents {
   std::atomic<std::uint64_t> selector;  // selector_base plus the index of the valid slot.
   std::array<WalMarker, 2> slots;
   std::array<DirectoryEnd, 64> directory_ends;
+  std::atomic<Duration> write_uptime;  // 0 in a file of release 0.3.3 or earlier, which ends here.
 };
 
 void MarkerFile::Unmapper::operator()(Contents* contents) const {
@@ -63,6 +65,15 @@ std::optional<WalMarker> MarkerFile::read_marker() const {
   return index < contents_->slots.size() ? std::optional(contents_->slots[index]) : std::nullopt;
 }
 
+// A marker without a time never expires, so a vouch does not rely on that (V10). A later time than
+// the present is that of another time namespace.
+Duration MarkerFile::get_age() const {
+  const Duration write_uptime = contents_->write_uptime;
+  const Duration age =
+      write_uptime == Duration::zero() ? write_uptime : read_uptime() - write_uptime;
+  return age < Duration::zero() ? Duration::max() : age;
+}
+
 std::optional<WalPosition> MarkerFile::read_directory_end(std::uint64_t log_id) const {
   const auto& ends = contents_->directory_ends;
   const auto* const end = std::ranges::find_if(
@@ -85,6 +96,7 @@ void MarkerFile::write_marker(const WalMarker& marker) {
   const std::uint64_t index = contents_->selector == selector_base ? 1 : 0;
   contents_->slots[index] = marker;
   contents_->selector = selector_base + index;
+  contents_->write_uptime = read_uptime();
 }
 
 }  // namespace tandemkv

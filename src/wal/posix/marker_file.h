@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/types.h"
 #include "tandemkv/status.h"
 #include "wal/wal_format.h"
 
@@ -21,7 +22,8 @@ class MarkerFile {
   // Returns nothing if the file is new or has another format version.
   [[nodiscard]] std::optional<WalMarker> read_marker() const;
   void write_marker(const WalMarker& marker);
-  // See WalDisk.
+  // For these two, see WalDisk.
+  [[nodiscard]] Duration get_age() const;
   [[nodiscard]] std::optional<WalPosition> read_directory_end(std::uint64_t log_id) const;
 
  private:

@@ -306,6 +306,7 @@ class PosixWalDisk final : public WalDisk {
   }
 
   std::optional<WalMarker> read_marker() override { return marker_.read_marker(); }
+  Duration get_marker_age() override { return marker_.get_age(); }
   void write_marker(const WalMarker& marker) override { marker_.write_marker(marker); }
   std::optional<WalPosition> read_directory_end(std::uint64_t log_id) override {
     return marker_.read_directory_end(log_id);
