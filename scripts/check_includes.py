@@ -13,7 +13,10 @@ from pathlib import Path
 # They open stored data or run in the background.
 MIGRATION_CALLERS = {
     "backup/backup_reader",
+    "node/admin/map_controller",
+    "node/identity_poll",
     "node/node",
+    "node/node_identity",
     "server/server",
     "store/posix/store_opening",
     "store/tables/catalog_log",

@@ -9,6 +9,7 @@
 
 #include "cluster/clock_peers.h"
 #include "common/config_file.h"
+#include "migration/legacy_cluster_id.h"
 
 namespace tandemkv {
 namespace {
@@ -151,10 +152,9 @@ void IdentityPoll::finish_round() {
   }
   is_round_open_ = false;
   has_finished_round_ = true;
-  // N5. These disks may be copies from before the upgrade, which would assign a second id.
-  const auto upgraded_contact = absl::c_find_if(
-      contacts_, [](const auto& item) { return item.second.cluster_id > ClusterId::Legacy; });
-  if (identity_.get_cluster_id() != ClusterId::Legacy || upgraded_contact == contacts_.end()) {
+  if (absl::c_none_of(contacts_, [&](const auto& item) {
+        return may_precede_upgrade(identity_.get_cluster_id(), item.second.cluster_id);
+      })) {
     replicas_.confirm_map();
   }
 }
@@ -186,8 +186,7 @@ void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payloa
       consider_cluster(node, std::move(reply.map));
     } else if (reply.map.accepts_node(node_id_, identity_.get_cluster_id())) {
       identity_.update_map(std::move(reply.map));
-    } else if (identity_.get_cluster_id() == ClusterId::Legacy &&
-               reply.map.cluster_id > ClusterId::Legacy) {
+    } else if (may_precede_upgrade(identity_.get_cluster_id(), reply.map.cluster_id)) {
       report_error(node,
                    "its cluster has an id, and expects no data of version 0.1.0 on this node, "
                    "whose data directory may be a copy from before the upgrade");

@@ -10,6 +10,7 @@
 #include "cluster/founder_hosts.h"
 #include "cluster/initial_map.h"
 #include "common/cluster_id.h"
+#include "migration/legacy_cluster_id.h"
 #include "migration/stored_map.h"
 #include "store/store_keys.h"
 
@@ -143,8 +144,11 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
   if (is_map_upgraded) {
     encode_fields(startup_batch.pairs, StorePair{cluster_map_store_key, encode_to_string(map_)});
   }
-  if (stored_version == legacy_data_format_version) {
-    identity_.upgrade_directory(startup_batch);
+  if (ClusterMap legacy_map = map_;
+      add_legacy_id(stored_version, worker_.get_replica_set(), legacy_map)) {
+    encode_fields(startup_batch.pairs,
+                  StorePair{cluster_map_store_key, encode_to_string(legacy_map)});
+    map_follower_.follow_map(std::move(legacy_map));
   }
   identity_.recover_disk_id(DiskId{random_.draw_bits() | 1},
                             needs_first_checkpoint_ || condition == WalCondition::Old,

@@ -7,6 +7,7 @@
 
 #include "common/cluster_id.h"
 #include "common/instrumentation.h"
+#include "migration/legacy_cluster_id.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -25,17 +26,6 @@ NodeIdentity::NodeIdentity(NodeId node_id, RecordStore& store, GroupCommit& grou
       group_commit_(group_commit),
       replicas_(replicas),
       map_follower_(map_follower) {}
-
-// A node that has never been in a term has promised nothing, and joins like an empty one.
-void NodeIdentity::upgrade_directory(StoreBatch& batch) {
-  if (absl::c_any_of(replicas_.get_replicas(),
-                     [](const Replica* replica) { return replica->get_term() != Term::None; })) {
-    ClusterMap map = replicas_.get_map();
-    map.cluster_id = ClusterId::Legacy;
-    add_map(batch, map);
-    map_follower_.follow_map(std::move(map));
-  }
-}
 
 void NodeIdentity::recover_disk_id(DiskId new_disk_id, bool has_lost_state, StoreBatch& batch) {
   if (get_cluster_id() != ClusterId::None) {
@@ -162,15 +152,11 @@ void NodeIdentity::run_pending_work() {
 bool NodeIdentity::is_other_cluster(const Hello& hello) const {
   const ClusterMap& map = replicas_.get_map();
   if (map.cluster_id == ClusterId::None || map.accepts_node(hello.sender, hello.cluster_id) ||
-      (map.cluster_id == ClusterId::Legacy && hello.accepts_legacy_target)) {
+      is_hello_of_upgrade(map, hello)) {
     return false;
   }
-  if (hello.sender != NodeId::None) {
-    return true;
-  }
-  // A legacy node reads the id from the metadata shard as a client, which names no sender.
-  const bool is_legacy_client = hello.cluster_id == ClusterId::Legacy && !map.legacy_nodes.empty();
-  return hello.cluster_id != ClusterId::None && !is_legacy_client;
+  const bool is_link = hello.sender != NodeId::None;
+  return is_link || hello.cluster_id != ClusterId::None;
 }
 
 }  // namespace tandemkv

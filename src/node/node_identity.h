@@ -20,9 +20,7 @@ class NodeIdentity {
   NodeIdentity(NodeId node_id, RecordStore& store, GroupCommit& group_commit, ReplicaSet& replicas,
                MapFollower& map_follower);
 
-  // Call these after recovery. They add to batch what must be durable before the node listens.
-  // N5: for a directory of data format 2.
-  void upgrade_directory(StoreBatch& batch);
+  // Call after recovery. Adds to batch what must be durable before the node listens.
   // An empty node takes new_disk_id unless it has stored one and has lost no state.
   void recover_disk_id(DiskId new_disk_id, bool has_lost_state, StoreBatch& batch);
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/cluster_id.h"
+#include "migration/legacy_cluster_id.h"
 
 namespace tandemkv {
 namespace {
@@ -155,15 +155,11 @@ void MapController::report_version(std::vector<MapChange>& reports) const {
   }
 }
 
-// N5. Every legacy node proposes an id, and the first to commit wins.
 void MapController::report_upgrade(std::vector<MapChange>& reports) const {
   const ClusterMap& map = node_.get_cluster_map();
-  if (map.cluster_id == ClusterId::Legacy) {
-    reports.push_back({.kind = MapChangeKind::AssignId,
-                       .cluster_id = make_cluster_id(node_.get_random().draw_bits()),
-                       .assignments = list_stored_assignments(node_.get_config())});
-  } else if (map.is_legacy_node(node_.get_id())) {
-    reports.push_back({MapChangeKind::ReportUpgraded, node_.get_id()});
+  if (std::optional<MapChange> change =
+          plan_id_change(node_.get_config(), map, node_.get_id(), node_.get_random())) {
+    reports.push_back(std::move(*change));
   }
   for (const ShardId shard : map.unconverted_shards) {
     if (is_shard_converted(shard)) {
