@@ -39,6 +39,8 @@ def test_drained_nodes_do_not_serve_from_copies(replica_count):
 
         for key in KEYS:  # Each new client asks the founders first.
             assert cluster.run_client_command("get", key, "coins", "--timeout-ms=30000") == "150\n"
+        if replica_count == 1:  # The clock of a drained node does not count.
+            cluster.run_client_command("clock", "confirm")
         cluster.wait_until_healthy()
 
 
@@ -67,5 +69,6 @@ def test_sole_replica_refuses_a_damaged_wal_until_it_is_put_back(damage):
         segment.write_bytes(contents)
         cluster.spawn_nodes(1)
         cluster.vouch_for_disks()
+        cluster.run_client_command("clock", "confirm")
         cluster.wait_until_healthy()
         assert cluster.run_client_command("get", "last", "coins") == "150\n"

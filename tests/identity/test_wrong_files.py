@@ -159,7 +159,8 @@ def test_operator_revokes_exclusion_after_start_on_recent_copy(cluster, is_reboo
     assert "remain unavailable" in cluster.get_error("shard", "vouch", "--all", "--disk-is-current")
 
     for node_id in MAJORITY:
-        cluster.run_client_command("shard", "vouch", str(node_id), "--disk-is-current")
+        cluster.run_client_command("shard", "vouch", str(node_id), "--disk-is-current",
+                                   "--former-machine-is-reset")
     expect_coins(cluster, 150)
 
 
@@ -263,6 +264,7 @@ def test_sole_replica_refuses_wal_without_its_end(is_planned_stop):
         exchange_paths(directory / "wal", cluster.directory / "wal")
         cluster.spawn_nodes(1)
         cluster.vouch_for_disks()
+        cluster.run_client_command("clock", "confirm")
         expect_coins(cluster, 150)
 
 

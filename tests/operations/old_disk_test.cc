@@ -21,7 +21,8 @@ class OldDiskTest : public testing::Test {
   ProgramResult read_coins() { return cluster_.run_command({"get", "player", "coins"}); }
 
   ProgramResult release_shards() {
-    return cluster_.run_command({"shard", "vouch", "--all", "--disk-is-current"});
+    return cluster_.run_command(
+        {"shard", "vouch", "--all", "--disk-is-current", "--former-machine-is-reset"});
   }
 
   void start_nodes(std::initializer_list<std::uint32_t> nodes) {

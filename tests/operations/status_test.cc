@@ -57,7 +57,8 @@ TEST(StatusTest, ServesWithBareMajorityOnceDisksAreVouchedFor) {
       "`tandemkv shard vouch --all --disk-is-current` (down: node 3; unverified disk: node 1, 2)"));
   EXPECT_THAT(cluster.run_command({"shard", "vouch", "1"}), fails_with("--disk-is-current"));
   for (const char* node : {"1", "2"}) {
-    EXPECT_THAT(cluster.run_command({"shard", "vouch", node, "--disk-is-current"}),
+    EXPECT_THAT(cluster.run_command(
+                    {"shard", "vouch", node, "--disk-is-current", "--former-machine-is-reset"}),
                 succeeds_with("Vouched for 5 replicas"));
   }
   ASSERT_TRUE(wait_for_status(cluster, "4 of 4 available"));

@@ -67,7 +67,8 @@ for attempt in range(1, ATTEMPT_COUNT + 1):
         if not wait_until(lambda: count_unreadable_records(cluster) == 0, 15):
             print(cluster.run_command("status").stdout)
             unreadable_count = count_unreadable_records(cluster)
-            result = cluster.run_command("shard", "vouch", "--all", "--disk-is-current")
+            result = cluster.run_command("shard", "vouch", "--all", "--disk-is-current",
+                                         "--former-machine-is-reset")
             print("shard vouch --all:", result.returncode, result.stdout, result.stderr)
             time.sleep(3)
             report_result(

@@ -59,7 +59,8 @@ with StorageCluster(3, 1) as cluster:
     time.sleep(3)
     print("starts that detected the damage:", cluster.read_log(damaged_node).count("old disk"))
     print("the last start detects it:", "old disk" in cluster.read_log(damaged_node)[log_length:])
-    result = cluster.run_command("shard", "vouch", "--all", "--disk-is-current")
+    result = cluster.run_command("shard", "vouch", "--all", "--disk-is-current",
+                                 "--former-machine-is-reset")
     print(result.stdout, result.stderr, end="")
     values = [read_value(6)]
     cluster.start_nodes(leader)

@@ -46,7 +46,8 @@ with ReviewCluster(3, SHARD_COUNT) as cluster:
     cluster.start_nodes(2, 3)
     time.sleep(3)
     for node_id in () if IS_CONTROL else (2, 3):
-        cluster.require_command("shard", "vouch", node_id, "--shard", 0, "--disk-is-current")
+        cluster.require_command("shard", "vouch", node_id, "--shard", 0, "--disk-is-current",
+                                "--former-machine-is-reset")
     time.sleep(2)
     exit_codes = []
     while len(exit_codes) < 3:

@@ -29,7 +29,8 @@ with MembershipCluster(node_count=2, replica_count=1, shard_count=2) as cluster:
     wait_until(lambda: "1" in cluster.read_coins(), 5)
     counts = cluster.read_coins()
     print(cluster.run_command("status").stdout)
-    cluster.require_command("shard", "vouch", 1, "--disk-is-current")
+    cluster.require_command("shard", "vouch", 1, "--disk-is-current",
+                            "--former-machine-is-reset")
     is_served = wait_until(lambda: set(cluster.read_coins()) <= {"1", "150"}, 20)
     report_result("1" not in counts and is_served,
                   f"strong reads before the vouch: {counts}; is_served={is_served} after it")

@@ -42,9 +42,11 @@ class ReviewCluster(FaultCluster):
     def wait_for_coins(self, expected_value):
         """Returns whether a strong read gives expected_value, if necessary after `shard vouch`."""
         if not wait_until(lambda: self.read_coins() == expected_value, 10):
-            self.run_command("shard", "vouch", "--all", "--disk-is-current")
+            self.run_command("shard", "vouch", "--all", "--disk-is-current",
+                             "--former-machine-is-reset")
             for node_id in self.nodes:
-                self.run_command("shard", "vouch", node_id, "--disk-is-current")
+                self.run_command("shard", "vouch", node_id, "--disk-is-current",
+                                 "--former-machine-is-reset")
         return wait_until(lambda: self.read_coins() == expected_value, 10)
 
     def describe_first_shard(self):

@@ -32,7 +32,8 @@ def start_and_vouch():
     cluster.start_nodes(*NODE_IDS)
     time.sleep(3)
     for target in (*NODE_IDS, "--all"):
-        result = cluster.run_command("shard", "vouch", target, "--disk-is-current")
+        result = cluster.run_command("shard", "vouch", target, "--disk-is-current",
+                                     "--former-machine-is-reset")
         print(result.stdout, result.stderr, end="")
     wait_until(lambda: cluster.read_coins() == EXPECTED_COUNTS, 8)
     return cluster.read_coins()

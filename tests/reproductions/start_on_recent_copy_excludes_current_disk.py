@@ -36,7 +36,8 @@ with MembershipCluster(node_count=3, shard_count=3) as cluster:
     time.sleep(3)
     for node_id in (1, 2):
         if "shard vouch" in cluster.read_log(node_id):
-            result = cluster.run_command("shard", "vouch", node_id, "--disk-is-current")
+            result = cluster.run_command("shard", "vouch", node_id, "--disk-is-current",
+                                         "--former-machine-is-reset")
             print(result.stdout, result.stderr, end="")
     wait_until(lambda: cluster.read_coins() == {"150": 40}, 15)
     counts = cluster.read_coins()

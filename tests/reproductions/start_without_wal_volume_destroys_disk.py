@@ -44,7 +44,8 @@ with MembershipCluster() as cluster:
         (cluster.directory / f"volume-{node_id}").rename(mount_point)
     cluster.start_nodes(*NODE_IDS)
     if not wait_until(lambda: cluster.read_coins() == {"100": 40}, 15):
-        result = cluster.run_command("shard", "vouch", "--all", "--disk-is-current")
+        result = cluster.run_command("shard", "vouch", "--all", "--disk-is-current",
+                                     "--former-machine-is-reset")
         print(f"shard vouch exited with {result.returncode}: {result.stdout}{result.stderr}")
         wait_until(lambda: cluster.read_coins() == {"100": 40}, 10)
         print(cluster.run_command("status").stdout)

@@ -51,7 +51,8 @@ with StorageCluster(3, 1) as cluster:
     cluster.start_nodes(damaged_node, lagging_node)
     time.sleep(3)
     print(*(line for line in cluster.read_log(damaged_node).splitlines() if "corrupt" in line))
-    result = cluster.run_command("shard", "vouch", damaged_node, "--disk-is-current")
+    result = cluster.run_command("shard", "vouch", damaged_node, "--disk-is-current",
+                                 "--former-machine-is-reset")
     print(result.stdout, result.stderr, end="")
     values = [read_value(6)]
     cluster.start_nodes(leader)

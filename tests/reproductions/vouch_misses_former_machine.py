@@ -8,7 +8,7 @@ its current disk. Write coins=150. Kill all nodes. Start node 1 on its former ma
 rebooted, and node 3. Read. The scenario is one of:
 - clone (default): the new machine has the host name, /etc/machine-id and runtime path of the former
   one, like a virtual machine that is made from a snapshot of its disk.
-- upgrade: the cluster runs PREVIOUS_RELEASE_DIRECTORY, and only the new machine has this build.
+- upgrade: the cluster runs ROLLING_RELEASE_DIRECTORY, and only the new machine has this build.
 Expected: the vouch has no effect until the former machine is reset, which the script then does.
 The reads are refused, or return 150. Got: the vouch is accepted, and they return 100.
 --control: the new machine has another runtime path, and all machines have this build.
@@ -24,7 +24,7 @@ from report_support import BINARY, report_result, wait_until
 
 IS_UPGRADE = "upgrade" in sys.argv and not IS_CONTROL
 IS_CLONE = not IS_UPGRADE and not IS_CONTROL
-FORMER_BINARY = (Path(os.environ["PREVIOUS_RELEASE_DIRECTORY"]) / "build/bin/tandemkv"
+FORMER_BINARY = (Path(os.environ["ROLLING_RELEASE_DIRECTORY"]) / "build/bin/tandemkv"
                  if IS_UPGRADE else BINARY)
 
 with MembershipCluster(node_count=3, shard_count=1) as cluster:
