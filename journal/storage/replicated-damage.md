@@ -44,6 +44,26 @@ through a restart, where it used to cover all records until the next scrub.
 the mark of disputed entries and F4's exception; all are named `unlogged` or cite that version, and can go with the rolling upgrade from 0.3.3. From version 4 on, a leader with such a mark logs it.
 The copies in the request gate, the progress tracker and the replica are deleted. Raft has a switch that freezes the voters, and the one old flag.
 
+## An unreplayable write is a log entry
+
+A leader that could not read the record of a possibly complete write [served without a view](../bugs/damage/unreadable-record-stops-shard.md), so that the witnesses kept the write.
+Nine files knew of that state. It had no fast path and verified no replica, and it could store no watermark and expire no client, which [filled the node's client table](../bugs/damage/waiting-write-fills-client-table.md).
+
+The leader now logs each such request, and the control state keeps them in order. The next replay starts with them, and the entry with a request's id releases it.
+
+| Question | Decision |
+|---|---|
+| One entry for all requests, or one each | One each, which bounds the size. Every prefix is consistent, since the witnesses keep their records until the view |
+| A watermark or an expiry passes the id | The replay ignores that, and its entry then stores no completion. A completion would bring an expired client back without its watermark, and its delayed requests would run again. A transaction's success is still kept for T4 |
+| Sparing the client instead | Rejected: its completions grow without a watermark, which needed a rule that retired client ids |
+| Dropping the result that nobody awaits | Rejected: a retry of a kept part would read an omitted result as a conflict, and repeat the transaction. The result's record is freed instead |
+| Replay within a term | Not built. The leader resigns, as before, so there is one replay, and no request runs beside it |
+| When to defer | At once. The old leader first waited for a better candidate, since it could not hand over without a view |
+
+A write to a record over which the leader is in conflict is deferred too, if it may be complete. That covers a conflict that has no entry yet.
+
+**Cost.** The old mechanism is deleted, so before cluster version 4 such a write stops its shard under a leader of this release, until the version rises or a replica can read the record. Nothing is lost.
+
 ## Facts that are still local
 
 | Fact | If it is lost |
@@ -57,4 +77,4 @@ The copies in the request gate, the progress tracker and the replica are deleted
 
 A copy of a replica's disk from before its rebuild, put back after the mismatch has ended, has the wrong cells again until the next scrub.
 
-**Tests.** `LoggedMismatchScenario`, and `ConflictScenario` and `MissedConflictScenario` at both cluster versions.
+**Tests.** `LoggedMismatchScenario`, `UnreplayedRequestScenario`, and `ConflictScenario` and `MissedConflictScenario` at both cluster versions.

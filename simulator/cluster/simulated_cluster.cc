@@ -338,6 +338,9 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
   if (!committed.get_locks().is_empty() || !committed.list_kept_results().empty()) {
     return "a lock or a kept result remains";
   }
+  if (committed.get_hash_mismatch().is_set() || !committed.get_unreplayed().is_empty()) {
+    return "a hash mismatch or an unreplayed request remains";
+  }
   for (const FollowerLink& link :
        leader->find_replica(shard)->get_raft_leader()->get_progress().get_links()) {
     if (link.match_index != leader_state.get_log().get_last_index()) {

@@ -40,7 +40,7 @@ bool RecordConverter::prepare_conversion(const Replica& replica) {
   }
   // The replay of witness records, and a transaction that release 0.1 has prepared, may add some.
   if (!conversion.last_index && replica.get_raft_leader()->is_serving() &&
-      !replica.get_raft_leader()->omits_view() &&
+      replica.get_leader()->get_unreplayed_count() == 0 &&
       std::ranges::none_of(
           replica.get_leader()->get_latest().get_locks().list_items(), [](const auto& item) {
             return item.second->operations.find(version_1_prefix) != std::string::npos;

@@ -58,7 +58,7 @@ class ProgressTracker {
   [[nodiscard]] bool is_lagging(const FollowerLink& link) const {
     return link.match_index < earlier_commit_index_ || link.needs_wal_entries();
   }
-  // D7: the member is another voter that could win an election and read its cells.
+  // The member is another voter that could win an election and read its cells.
   [[nodiscard]] bool is_undamaged_candidate(const FollowerLink& link) const;
   // D4: a voter with intact cells does not follow the log, so more entries may cost it those cells.
   [[nodiscard]] bool has_absent_intact_voter() const;

@@ -40,29 +40,7 @@ void RaftLeader::append_first_view() {
   first_view_index_ = state_.get_log().get_last_index();
 }
 
-// The followers report their conditions within failure_timeout.
-bool RaftLeader::may_serve_without_view() const {
-  // A scrub of an earlier term has read all cells since, so D2 no longer makes this leader resign.
-  if (!is_damaged(state_.get_condition())) {
-    return true;
-  }
-  return state_.get_condition() == CellCondition::Unreadable &&
-         environment_.clock.get_time() - start_time_ >= environment_.settings.failure_timeout &&
-         std::ranges::none_of(progress_.get_links(), [&](const FollowerLink& link) {
-           return progress_.is_undamaged_candidate(link);
-         });
-}
-
-void RaftLeader::serve_without_view() {
-  COVER_BRANCH("D7_view_omitted");
-  omits_view_ = true;
-  first_view_index_ = state_.get_log().get_last_index();
-  expedite_commit(first_view_index_);
-}
-
 void RaftLeader::append_view(std::vector<Member> members) {
-  CHECK_INVARIANT(!omits_view_, "a view in term={} of shard={} would drop unreplayed requests",
-                  term_, state_.get_shard());
   for (Member& member : members) {
     if (const PeerState& peer = environment_.peers.get_peer(member.node); peer.is_alive) {
       member.boot_id = peer.boot_id;
@@ -243,7 +221,6 @@ void RaftLeader::advance_commit(RaftEvents& events) {
     environment_.flush_schedule.schedule_urgent_flush(state_.get_shard());
     events.can_admit_more = true;
   }
-  events.can_admit_more |= omits_view_ && old_commit_index < first_view_index_;
 }
 
 void RaftLeader::handle_peer_change(NodeId node) {
@@ -257,7 +234,7 @@ void RaftLeader::contact_node(NodeId node) {
   if (FollowerLink* link = progress_.find_link(node)) {
     Append header = make_header();
     link->send_entries(header, get_send_limit(), true);
-  } else if (is_serving() && !omits_view_ && !state_.has_pending_view()) {
+  } else if (is_serving() && !state_.has_pending_view()) {
     environment_.peers.send_message(node, ShardSignal{state_.get_shard(), term_, SignalKind::Retire,
                                                       state_.get_committed_view().position.index});
   }
@@ -288,10 +265,9 @@ RaftEvents RaftLeader::run_timers() {
     }
   }
   if (is_serving()) {
-    if (auto members = is_paused() || omits_view_
-                           ? std::nullopt
-                           : plan_next_view(environment_, state_, progress_, is_placement_current_,
-                                            are_voters_frozen_)) {
+    if (auto members = is_paused() ? std::nullopt
+                                   : plan_next_view(environment_, state_, progress_,
+                                                    is_placement_current_, are_voters_frozen_)) {
       COVER_BRANCH("view_changed");
       append_view(std::move(*members));
     }
@@ -302,10 +278,6 @@ RaftEvents RaftLeader::run_timers() {
     }
     announce_stored_indexes();
   }
-  if (omits_view_ && !resignation_deadline_ && must_repeat_election()) {
-    resignation_deadline_ = now + environment_.settings.failure_timeout;
-    expedite_commit(state_.get_log().get_last_index());
-  }
   progress_.record_tick();
   if (must_resign()) {
     announce_resignation();
@@ -314,24 +286,9 @@ RaftEvents RaftLeader::run_timers() {
   return {.can_admit_more = was_paused && !is_paused()};
 }
 
-// D7. Only a view could verify a voter for a transfer, and a damaged one accepts no transfer.
-bool RaftLeader::must_repeat_election() const {
-  // The damage of another voter may be in other records. Each attempt doubles the delay.
-  constexpr std::uint64_t max_doubling_count = 10;
-  const std::uint64_t election_count =
-      to_integer(term_) - to_integer(state_.get_last_view().position.term);
-  const bool is_delay_over = environment_.clock.get_time() - start_time_ >=
-                             environment_.settings.get_shard_timeout() *
-                                 (1 << std::min(election_count, max_doubling_count));
-  const auto may_replay = [&](const FollowerLink& link) {
-    const bool is_unreadable = link.is_voter && link.node != environment_.node_id &&
-                               link.is_responsive() && link.condition == CellCondition::Unreadable;
-    return !progress_.is_lagging(link) &&
-           ((is_unreadable && is_delay_over) ||
-            (progress_.is_undamaged_candidate(link) && link.trust == Trust::Unverified));
-  };
-  return state_.get_condition() != CellCondition::Unreadable ||
-         std::ranges::any_of(progress_.get_links(), may_replay);
+void RaftLeader::begin_resignation() {
+  resignation_deadline_ = environment_.clock.get_time() + environment_.settings.failure_timeout;
+  expedite_commit(state_.get_log().get_last_index());
 }
 
 bool RaftLeader::must_resign() const {
@@ -348,7 +305,7 @@ bool RaftLeader::must_resign() const {
   }
   if (resignation_deadline_ && (state_.get_commit_index() == state_.get_log().get_last_index() ||
                                 environment_.clock.get_time() >= *resignation_deadline_)) {
-    COVER_BRANCH("D7_leader_resigned");
+    COVER_BRANCH("drained_leader_resigned");
     return true;
   }
   // H5. Its replay waits for a disk read, and a transfer needs a leader that serves.

@@ -21,12 +21,6 @@ class RaftLeader {
   void start_term(Epoch entry_epoch);
   // F3: the leader serves once this entry has committed.
   void append_first_view();
-  // D7: the leader's cells are unreadable, and no voter with readable ones could replace it.
-  [[nodiscard]] bool may_serve_without_view() const;
-  // D7: replaces append_first_view. The leader serves once its last entry has committed, and
-  // appends no view in this term. Precondition: that entry is of this term.
-  void serve_without_view();
-  [[nodiscard]] bool omits_view() const { return omits_view_; }
 
   // Appends an entry, which the end of the batch window flushes. Returns the stored bytes.
   // Precondition: the entry starts with its kind, which is not view_entry_kind.
@@ -56,7 +50,7 @@ class RaftLeader {
   void resign_leadership();
 
   [[nodiscard]] Term get_term() const { return term_; }
-  // R1: the term's first view entry has committed, or the entry that stands for it (D7).
+  // R1: the term's first view entry has committed.
   [[nodiscard]] bool is_serving() const {
     return first_view_index_ != 0 && state_.get_commit_index() >= first_view_index_;
   }
@@ -85,13 +79,15 @@ class RaftLeader {
   void freeze_voters(bool is_frozen) { are_voters_frozen_ = is_frozen; }
 
   // V13: appends a view with the same members, whose commit proves that no later leader preceded
-  // this call. Precondition: is_serving(), !is_paused(), !omits_view(), and no view is pending.
+  // this call. Precondition: is_serving(), !is_paused(), and no view is pending.
   void repeat_view() { append_view(state_.get_last_view().members); }
 
   // The leader serves, and target is a live, verified voter without damage.
   [[nodiscard]] bool can_transfer_to(NodeId target) const;
   // Drains the log and hands over. Returns can_transfer_to(target).
   bool transfer_leadership(NodeId target);
+  // Drains the log and resigns, which starts an election that this replica may win again.
+  void begin_resignation();
   // V5: its replica is to be removed, which needs another leader.
   [[nodiscard]] bool is_surplus() const;
   // Makes is_paused() true for duration. A duration of 0 resumes.
@@ -109,7 +105,6 @@ class RaftLeader {
     Instant end_time;
   };
 
-  [[nodiscard]] bool must_repeat_election() const;
   [[nodiscard]] bool must_resign() const;
   [[nodiscard]] Append make_header() const;
   [[nodiscard]] LogIndex get_send_limit() const;
@@ -134,7 +129,6 @@ class RaftLeader {
   LogIndex announced_index_ = 0;
   LogIndex expedited_index_ = 0;  // The members were asked to answer at once for the log up to it.
   bool is_flush_awaited_ = false;
-  bool omits_view_ = false;
   Epoch confirmed_epoch_ = Epoch::None;
   Epoch served_epoch_ = Epoch::None;
   Epoch sent_epoch_ = Epoch::None;
@@ -147,7 +141,7 @@ class RaftLeader {
   std::vector<Vote> votes_;
   Instant start_time_;
   Instant transfer_deadline_;
-  std::optional<Instant> resignation_deadline_;  // D7: until then it drains its log.
+  std::optional<Instant> resignation_deadline_;  // Until then it drains its log.
   Instant next_yield_time_;
   Instant pause_end_time_;
   Instant next_announcement_time_;

@@ -81,7 +81,7 @@ LogIndex AgeTimer::take_old_index(Instant now, Duration period, LogIndex last_in
   return std::exchange(index_, last_index);
 }
 
-void Maintenance::run_timers(bool may_expire_clients) {
+void Maintenance::run_timers() {
   const Instant now = environment_.clock.get_time();
   const Settings& settings = environment_.settings;
   const LogIndex commit_index = raft_.get_commit_index();
@@ -95,9 +95,7 @@ void Maintenance::run_timers(bool may_expire_clients) {
           kept_result_timer_.take_old_index(now, 4 * settings.lock_timeout, commit_index)) {
     confirm_kept_results(index);
   }
-  if (may_expire_clients) {
-    expire_clients();
-  }
+  expire_clients();
 }
 
 // R7. Every expiry can make the outcome of a delayed retry unknowable, so none is early unless the

@@ -44,8 +44,7 @@ class Maintenance {
   Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor)
       : environment_(environment), raft_(raft), executor_(executor) {}
 
-  // D7: F2 skips the requests of an expired client.
-  void run_timers(bool may_expire_clients);
+  void run_timers();
 
  private:
   void expire_clients();

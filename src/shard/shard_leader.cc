@@ -34,7 +34,6 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       expiry_scanner_(environment, raft, state, executor_),
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state, integrity),
-      unreplayed_(raft, leader, executor_, replies_, gate_),
       replay_(environment, raft, executor_, gate_, leader.get_progress(), leader.get_votes()) {
   leader.start_term(std::max(executor_.get_latest().get_entry_epoch(), replay_.get_epoch()));
   replay_.replay_requests([this] { finish_replay(); });
@@ -54,22 +53,33 @@ void ShardLeader::log_own_boot_id() {
 
 void ShardLeader::finish_replay() {
   log_own_boot_id();
-  if (unreplayed_.get_count() == 0) {
-    leader_.append_first_view();
-    return;
+  if (get_unreplayed_count() > 0) {
+    spdlog::error("node {} serves shard {} without the records of {} writes that it cannot replay",
+                  environment_.node_id, raft_.get_shard(), get_unreplayed_count());
   }
-  spdlog::error("node {} serves shard {} without the records of {} writes that it cannot replay",
-                environment_.node_id, raft_.get_shard(), unreplayed_.get_count());
-  // D7: this entry has no effect, but commits those of earlier terms.
-  executor_.append_entry(
-      {.kind = EntryKind::DiscardResults, .detail = encode_to_string(std::vector<RequestId>())});
-  leader_.serve_without_view();
+  leader_.append_first_view();
 }
 
-void ShardLeader::cancel_stale_record(const RequestId& id) {
-  if (!unreplayed_.has_id(id)) {
-    rules_.cancel_stale_record(id);
+// Only a failover replays requests. A damaged leader hands over to an undamaged voter by itself, so
+// this concerns its own recovery, and voters whose damage may be in other records (D7).
+bool ShardLeader::must_repeat_election() const {
+  if (!is_damaged(raft_.get_condition())) {
+    return !executor_.get_hash_mismatch().is_set();
   }
+  // Each attempt doubles the delay.
+  constexpr std::uint64_t max_doubling_count = 10;
+  const auto oldest_request =
+      decode_trusted<ClientRequest>(get_latest().get_unreplayed().get_requests().front().request);
+  const std::uint64_t election_count =
+      to_integer(leader_.get_term()) - to_integer(oldest_request.view.term);
+  const bool is_delay_over = environment_.clock.get_time() - start_time_ >=
+                             environment_.settings.get_shard_timeout() *
+                                 (1 << std::min(election_count, max_doubling_count));
+  const ProgressTracker& progress = leader_.get_progress();
+  return is_delay_over && std::ranges::any_of(progress.get_links(), [&](const FollowerLink& link) {
+           return link.is_voter && link.node != environment_.node_id && link.is_responsive() &&
+                  link.condition == CellCondition::Unreadable && !progress.is_lagging(link);
+         });
 }
 
 void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& request,
@@ -93,11 +103,7 @@ void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& r
 void ShardLeader::run_timed_attempt(Attempt& attempt) {
   SlowRequestLog& log = environment_.counters.slow_requests;
   const Duration start_time = environment_.counters.read_coarse_clock();
-  if (leader_.omits_view()) [[unlikely]] {
-    unreplayed_.filter_attempt(attempt, std::bind_front(&RequestRules::run_attempt, &rules_));
-  } else {
-    rules_.run_attempt(attempt);
-  }
+  rules_.run_attempt(attempt);
   if (publisher_) {
     publisher_->expedite_new_entries();
   }
@@ -193,7 +199,7 @@ bool ShardLeader::is_expiry_due() const {
       raft_.get_condition() == CellCondition::Unreadable && environment_.replica_count == 1;
   return expiry_scanner_.is_due() && leader_.is_serving() && !leader_.is_paused() &&
          (!is_damaged(raft_.get_condition()) || is_unreadable_sole_replica) &&
-         !executor_.get_hash_mismatch().is_set() && !leader_.omits_view();
+         !executor_.get_hash_mismatch().is_set() && get_unreplayed_count() == 0;
 }
 
 void ShardLeader::handle_commit() {
@@ -232,10 +238,7 @@ void ShardLeader::admit_requests() {
 }
 
 void ShardLeader::run_timers() {
-  if (replay_.is_blocked() && !replay_.awaits_leader_vote() && leader_.may_serve_without_view())
-      [[unlikely]] {
-    replay_.replay_readable_requests(unreplayed_);
-  }
+  replay_.retry_blocked_replay();
   replay_.resume_requests();
   snapshot_transfers_.run_timers(/*is_disputed=*/executor_.get_hash_mismatch().is_set());
   sliced_requests_.run_timers();
@@ -273,7 +276,10 @@ void ShardLeader::run_timers() {
   if (leader_.is_serving() && !leader_.is_paused()) {
     log_own_boot_id();  // The cluster version may have risen in this term.
     log_unlogged_mismatch();
-    maintenance_.run_timers(/*may_expire_clients=*/!leader_.omits_view());
+    maintenance_.run_timers();
+    if (get_unreplayed_count() > 0 && must_repeat_election()) [[unlikely]] {
+      leader_.begin_resignation();
+    }
   }
   if (is_expiry_due()) {
     environment_.work_scheduler.schedule_slice(raft_.get_shard());

@@ -25,7 +25,7 @@ class ShardLeader {
   // As Replica::handle_request, for the leader's own term.
   void handle_request(ConnectionId connection, const ClientRequest& request,
                       std::string_view encoded_request, Operations operations);
-  void cancel_stale_record(const RequestId& id);
+  void cancel_stale_record(const RequestId& id) { rules_.cancel_stale_record(id); }
 
   // Prefetches the members that most requests use.
   void prefetch_members(PrefetchList& list) const {
@@ -62,7 +62,10 @@ class ShardLeader {
 
   [[nodiscard]] const ExpiryScanner& get_expiry_scanner() const { return expiry_scanner_; }
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
-  [[nodiscard]] std::size_t get_unreplayed_count() const { return unreplayed_.get_count(); }
+  // While there are any, the effects of acknowledged writes may be missing from the log (D7).
+  [[nodiscard]] std::size_t get_unreplayed_count() const {
+    return get_latest().get_unreplayed().get_requests().size();
+  }
   [[nodiscard]] SnapshotTransfers& get_snapshot_transfers() { return snapshot_transfers_; }
   [[nodiscard]] std::size_t get_waiting_count() const {
     return queues_.get_waiters().size() + replies_.get_size();
@@ -71,6 +74,7 @@ class ShardLeader {
  private:
   void log_own_boot_id();
   void finish_replay();
+  [[nodiscard]] bool must_repeat_election() const;
   void log_unlogged_mismatch();
   void run_timed_attempt(Attempt& attempt);
   [[nodiscard]] bool is_expiry_due() const;
@@ -92,8 +96,8 @@ class ShardLeader {
   ExpiryScanner expiry_scanner_;
   KeyScanner key_scanner_;
   SnapshotTransfers snapshot_transfers_;
-  UnreplayedRequests unreplayed_;
   Replay replay_;
+  const Instant start_time_ = environment_.clock.get_time();
 };
 
 }  // namespace tandemkv

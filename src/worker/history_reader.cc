@@ -51,10 +51,11 @@ LogIndex find_first_lock_index(const LockTable& locks, const ChangeFilter& filte
   return first_index;
 }
 
-// D7: without a view, the log may lack completed writes.
+// The log lacks the effects of unreplayed requests, which may have completed (D7).
 bool can_end_history(const Replica& replica) {
   const RaftLeader* const leader = replica.get_raft_leader();
-  return leader != nullptr && leader->is_serving() && !leader->omits_view();
+  return leader != nullptr && leader->is_serving() &&
+         replica.get_leader()->get_unreplayed_count() == 0;
 }
 
 bool is_confirmed_leader(const Replica& replica, const ChangeCursor& cursor) {

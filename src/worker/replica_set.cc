@@ -14,10 +14,10 @@ namespace {
 
 // Logs with a lower value lose their retained entries first.
 int get_retention_priority(const Replica& replica) {
-  // D7: its leader has appended no view, and can send no snapshot to a member that falls behind.
-  const RaftState& raft = replica.get_raft_state();
+  // A member that falls behind may be the only one that can replay these requests, and no damaged
+  // leader can send it a snapshot (D7).
   if (replica.get_integrity().get_condition() == CellCondition::Unreadable &&
-      raft.get_last_view().position.term < raft.get_log().get_last_position().term) {
+      !replica.get_state().get_committed().get_unreplayed().is_empty()) {
     return 3;
   }
   ShardLeader* const leader = replica.get_leader();

@@ -150,7 +150,7 @@ bool ScrubCoordinator::is_delayed(const Replica& replica) {
 // one since no snapshot can reach it, and its read error may have been transient.
 bool ScrubCoordinator::needs_confirmation(const Replica& replica) const {
   const RaftLeader& leader = *replica.get_raft_leader();
-  if (leader.omits_view()) {
+  if (replica.get_leader()->get_unreplayed_count() > 0) {
     return true;  // D7: a complete read needs no verdict.
   }
   const Conditions conditions = get_conditions(replica);

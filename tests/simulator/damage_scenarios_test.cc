@@ -366,7 +366,7 @@ TEST_F(DamageScenario, WriteToRecordThatNoReplicaCanReadDoesNotStopShard) {
   EXPECT_TRUE(execute_request(open_idle_session(),
                               Request(Strong).get_field("~other", "f").set_timeout(30s))
                   .is_ok());
-  EXPECT_FALSE(wait_for_leader().get_replica(first_shard).get_raft_leader()->omits_view());
+  EXPECT_EQ(wait_for_leader().get_replica(first_shard).get_leader()->get_unreplayed_count(), 0);
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.get_storage().clear_damage();
   }
@@ -389,7 +389,7 @@ TEST_F(DamageScenario, ReplayOmitsNoCompleteWriteToUnreadableRecord) {
   wait_until("a leader has replayed the write", [&] {
     const SimulatedNode* const successor = cluster_->find_leader(first_shard);
     return successor != nullptr &&
-           !successor->find_replica(first_shard)->get_raft_leader()->omits_view();
+           successor->find_replica(first_shard)->get_leader()->get_unreplayed_count() == 0;
   });
   EXPECT_EQ(read_value("owner"), "player:7");
 }

@@ -40,16 +40,25 @@ class UnreplayedRequestScenario : public ScenarioTest {
     const std::string& prefix = node.get_state(first_shard).get_cache().get_generation_prefix();
     node.get_storage().damage_key(node.get_storage().list_keys(prefix).at(0));
   }
-  // Completes request on the fast path, and leaves only replicas that cannot replay it.
-  void lose_leader_after(const Request& request, Failure failure = Failure::ProcessCrash) {
-    const FilterId filter = drop_appends();
-    ASSERT_TRUE(execute_request(session_, request).used_fast_path);
+  void fail_over_to_damaged_replicas(FilterId append_filter,
+                                     Failure failure = Failure::ProcessCrash) {
     for (SimulatedNode* follower : followers_) {
       damage_owner(*follower);
     }
     leader_->stop_process(failure);
     run_for(100ms);
-    get_network().remove_filter(filter);
+    get_network().remove_filter(append_filter);
+  }
+  RequestId get_unreplayed_id() {
+    const ControlState& state =
+        cluster_->find_leader(first_shard)->get_state(first_shard).get_committed();
+    return decode_trusted<ClientRequest>(state.get_unreplayed().get_requests().at(0).request).id;
+  }
+  // Completes request on the fast path, and leaves only replicas that cannot replay it.
+  void lose_leader_after(const Request& request, Failure failure = Failure::ProcessCrash) {
+    const FilterId filter = drop_appends();
+    ASSERT_TRUE(execute_request(session_, request).used_fast_path);
+    fail_over_to_damaged_replicas(filter, failure);
     // These keep the client from taking a new id, and carry watermarks beyond request.
     for (int count = 0; count < 10; ++count) {
       submit_request({session_.client, session_.client->open_session()},
@@ -131,6 +140,140 @@ TEST_F(UnreplayedRequestScenario, KeepsWriteThroughClientExpiryAndRestarts) {
   wait_for_unreplayed_request();
 
   EXPECT_EQ(read_other_record().results.at(0).value, "2");
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, ExpiresClientsAndRevivesNone) {
+  options_.settings.client_expiry = 10s;
+  start_with_cold_record();
+  // The result needs a record of its own (R9).
+  lose_leader_after(make_set(Strong, "owner", "player:7")
+                        .set_field(get_key(), "save", std::string(1000, 'x'))
+                        .get_field(get_key(), "save"));
+  const RequestId id = get_unreplayed_id();
+  run_for(40s);
+  EXPECT_EQ(wait_for_leader().get_state(first_shard).get_committed().get_client_count(), 0);
+  restart_former_leader();
+
+  const ShardState& state = leader_->get_state(first_shard);
+  EXPECT_TRUE(state.get_committed().get_unreplayed().is_empty());
+  EXPECT_EQ(state.get_committed().find_request({id.client, id.sequence + 1}).state,
+            RequestState::Expired);
+  EXPECT_EQ(read_value("owner"), "player:7");
+  leader_->request_checkpoint();
+  run_for(2s);
+  EXPECT_THAT(
+      leader_->get_storage().list_keys(state.get_cache().get_generation_prefix()),
+      testing::Not(testing::Contains(testing::HasSubstr(std::string(result_record_prefix)))));
+}
+
+TEST_F(UnreplayedRequestScenario, KeepsFastPathOfOtherRecords) {
+  options_.replica_count = 5;
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  const Request other_write = Request(Strong).set_field(get_other_key(), "f", "1");
+  EXPECT_TRUE(execute_request(session_, other_write).used_fast_path);
+  run_for(100ms);
+  const auto acceptance_count = count_messages<ClientReply>(
+      [](const Envelope&, const auto& reply) { return reply.kind == ReplyKind::Accepted; });
+
+  EXPECT_FALSE(execute_request(session_, make_set(Strong, "owner", "player:8")).is_ok());
+  EXPECT_EQ(*acceptance_count, 0);
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, IgnoresLateReportOfTheWitnessRecord) {
+  start_with_cold_record();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(session_, make_set(Strong, "owner", "player:7")).used_fast_path);
+  fail_over_to_damaged_replicas(filter);
+  wait_for_unreplayed_request();
+  SimulatedNode& leader = wait_for_leader();
+  leader.get_process().post_event([&] {
+    leader.find_replica(first_shard)->get_leader()->cancel_stale_record(get_unreplayed_id());
+  });
+  run_for(100ms);
+
+  restart_former_leader();
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+// S6: only the first write needs the unreadable record, but both append to the other one.
+TEST_F(UnreplayedRequestScenario, KeepsOrderOfWritesToReadableRecord) {
+  start_with_cold_record();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(
+      execute_request(
+          session_, make_set(Strong, "owner", "player:7").set_field(get_other_key(), "first", "1"))
+          .used_fast_path);
+  ASSERT_TRUE(execute_request(session_, Request(Strong).set_field(get_other_key(), "second", "2"))
+                  .used_fast_path);
+  fail_over_to_damaged_replicas(filter);
+  ASSERT_EQ(wait_for_leader().get_replica(first_shard).get_leader()->get_unreplayed_count(), 2);
+  restart_former_leader();
+
+  std::vector<std::string> fields;
+  ChangeFeed feed(
+      {get_other_key(), true}, {{first_shard, 1}}, /*follows_log=*/false,
+      [&](const LoggedWrite& write) { fields.emplace_back(write.changes.at(0).field); },
+      [](ShardId /*shard*/, const HistoryGap& /*gap*/) {});
+  run_change_feed(*cluster_, feed, 60s);
+  EXPECT_THAT(fields, testing::ElementsAre("first", "second"));
+}
+
+// F2 skips the strong write, since the failover has lost the causal write that it follows.
+TEST_F(UnreplayedRequestScenario, ReleasesRequestThatTheReplaySkips) {
+  start_with_cold_record();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(
+      execute_request(session_, Request(Causal).set_field(get_other_key(), "f", "1")).is_ok());
+  const PendingReply reply = submit_request(session_, make_set(Strong, "owner", "player:7"));
+  wait_for_witness_records(followers_, 1);
+  fail_over_to_damaged_replicas(filter);
+  wait_for_unreplayed_request();
+  restart_former_leader();
+
+  EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+// D4: the returning replica can read the record, but may have a wrong version of it.
+TEST_F(UnreplayedRequestScenario, WaitsWhileItsRecordDiffers) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  SimulatedNode& successor = wait_for_leader();
+  const FilterId scrubs = filter_messages<ScrubRequest>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  successor.get_process().post_event([&] {
+    Replica& replica = *successor.find_replica(first_shard);
+    replica.get_leader()->append_hash_mismatch(
+        {"test", {}, replica.get_state().get_applied_index()});
+  });
+  restart_former_leader();
+  run_for(2s);
+  wait_for_unreplayed_request();
+
+  for (SimulatedNode* follower : followers_) {
+    follower->get_storage().clear_damage();
+  }
+  get_network().remove_filter(scrubs);
+  cluster_->check_convergence(120s);
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, ShardWaitsForClusterVersion4) {
+  options_.cluster_version = 3;
+  start_with_cold_record();
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(execute_request(session_, make_set(Strong, "owner", "player:7")).used_fast_path);
+  fail_over_to_damaged_replicas(filter);
+  run_for(10s);
+  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
+  cluster_->raise_cluster_version();
+  wait_for_unreplayed_request();
+
   restart_former_leader();
   EXPECT_EQ(read_value("owner"), "player:7");
 }

@@ -90,8 +90,7 @@ std::vector<Replica*> MapController::find_settled_replicas() const {
     const RaftLeader* const leader = replica != nullptr ? replica->get_raft_leader() : nullptr;
     const auto confirmation = confirmations_.find(move.shard);
     if (leader != nullptr && leader->is_serving() && !leader->is_paused() &&
-        !leader->omits_view() && replica->get_raft_state().is_view_settled() &&
-        &move == map.find_move(move.shard) &&
+        replica->get_raft_state().is_view_settled() && &move == map.find_move(move.shard) &&
         (confirmation == confirmations_.end() || !is_current(move.shard, confirmation->second))) {
       replicas.push_back(replica);
     }

@@ -155,12 +155,12 @@ void SnapshotService::release_sets(const std::function<bool(const SnapshotSet&)>
   }
 }
 
-// D7: the log of a leader that omits its view may lack an acknowledged write.
+// The cells of a shard with unreplayed requests may lack an acknowledged write (D7).
 std::vector<Replica*> SnapshotService::get_serving_leaders() const {
   std::vector<Replica*> replicas = node_.get_replicas();
   std::erase_if(replicas, [](const Replica* replica) {
     return replica->get_leader() == nullptr || !replica->get_raft_leader()->is_serving() ||
-           replica->get_raft_leader()->omits_view();
+           replica->get_leader()->get_unreplayed_count() > 0;
   });
   return replicas;
 }

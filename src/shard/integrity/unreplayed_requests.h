@@ -1,44 +1,47 @@
 #pragma once
 
-#include <functional>
+#include <algorithm>
 #include <set>
 #include <string>
+#include <vector>
 
-#include "shard/request/request_gate.h"
+#include "wire/messages.h"
+#include "wire/operations.h"
 
 namespace tandemkv {
 
-// D7: the witness records that a leader cannot replay, since it cannot read their records. A later
-// leader replays them, so nothing may observe or change their records, ids and transactions.
+struct UnreplayedRequest {
+  std::string request;             // The encoded ClientRequest of a witness record.
+  bool locks_only_fields = false;  // As in Executor::append_write.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.request, self.locks_only_fields); }
+};
+
+// The witness records that a leader could not replay, since it had no usable copy of their records.
+// They may be complete, and a later leader must give them the same results, so until then nothing
+// may observe or change their records, ids and transactions (D7).
 class UnreplayedRequests {
  public:
-  UnreplayedRequests(const RaftState& raft, RaftLeader& leader, Executor& executor,
-                     ReplyQueue& replies, RequestGate& gate)
-      : raft_(raft), leader_(leader), executor_(executor), replies_(replies), gate_(gate) {}
+  // Precondition: !has_id for its id.
+  void add_request(UnreplayedRequest item);
+  // Returns false if there is no such request.
+  bool erase_request(const RequestId& id);
 
-  void add_request(const ClientRequest& request, Operations operations);
-  [[nodiscard]] std::size_t get_count() const { return ids_.size(); }
-  [[nodiscard]] bool has_id(const RequestId& id) const { return ids_.contains(id); }
+  // In the order of their replay.
+  [[nodiscard]] const std::vector<UnreplayedRequest>& get_requests() const { return requests_; }
+  [[nodiscard]] bool is_empty() const { return requests_.empty(); }
+  [[nodiscard]] bool has_id(const RequestId& id) const {
+    return std::ranges::find(ids_, id) != ids_.end();
+  }
   // True if one of operations uses a record of these requests.
   [[nodiscard]] bool shares_record(Operations operations) const;
-
-  // Answers attempt itself, or passes it or a copy without a watermark to run_attempt.
-  void filter_attempt(Attempt& attempt, const std::function<void(Attempt&)>& run_attempt);
+  [[nodiscard]] bool blocks_request(const ClientRequest& request, Operations operations) const;
 
  private:
-  [[nodiscard]] bool blocks_attempt(const Attempt& attempt) const;
-  [[nodiscard]] bool must_retire_client(const ClientRequest& request) const;
-  void retire_client(Attempt& attempt);
-
-  const RaftState& raft_;
-  RaftLeader& leader_;
-  Executor& executor_;
-  ReplyQueue& replies_;
-  RequestGate& gate_;
-  std::set<RequestId> ids_;
-  std::set<ClientId> clients_;
-  std::set<TransactionId> transactions_;  // Of the prepares.
-  std::set<std::string, std::less<>> keys_;
+  std::vector<UnreplayedRequest> requests_;
+  std::vector<RequestId> ids_;                 // Of requests_, in the same order.
+  std::multiset<TransactionId> transactions_;  // Of the prepares.
+  std::multiset<std::string, std::less<>> keys_;
 };
 
 }  // namespace tandemkv

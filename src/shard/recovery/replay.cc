@@ -21,6 +21,14 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       gate_(gate),
       progress_(progress) {
   const std::size_t threshold = get_replay_threshold(environment.replica_count);
+  for (const UnreplayedRequest& item : executor.get_latest().get_unreplayed().get_requests()) {
+    const auto request = decode_trusted<ClientRequest>(item.request);
+    requests_.push_back(item.request);
+    epoch_ = std::max(epoch_, request.epoch);
+    if (item.locks_only_fields) {
+      overlapping_ids_.insert(request.id);
+    }
+  }
   // Voters have sent only the records that are stamped with this log's last view entry.
   // S7: a bad copy counts, since its witness has accepted the request, but only an intact one runs.
   std::map<RequestId, WitnessCopies> copies_by_id;
@@ -63,7 +71,7 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
            (lacks_superquorum && executor.get_hash_mismatch().may_differ(operations_));
   };
   for (const auto& [id, copies] : copies_by_id) {
-    if (copies.size() + bad_copy_counts[id] >= threshold &&
+    if (copies.size() + bad_copy_counts[id] >= threshold && !is_deferred(id) &&
         !is_disputed_and_incomplete(id, copies.front().second)) {
       requests_.emplace_back(select_replay_copy(copies, std::min(threshold, copies.size())));
       if (leader_vote != votes.end() && !leader_ids.contains(id)) {
@@ -212,19 +220,18 @@ void Replay::resume_requests() {
 }
 
 // After a failed load the leader goes on without the requests that it may omit. If there is none,
-// it resigns (D2), or serves without a view (D7).
+// it defers the unreadable ones (D7), or resigns (D2).
 void Replay::handle_load(bool is_loaded) {
   if (!is_loaded) {
     permit_ = nullptr;
     has_large_result_ = false;
   }
-  if (!is_loaded && unreplayed_ != nullptr) {
+  if (!is_loaded && defers_unreadable_requests_) {
     evaluator_.reset();
-    const ClientRequest request = open_request(requests_.front());
-    unreplayed_->add_request(request, operations_);
+    defer_request(requests_.front());
     requests_.pop_front();
   }
-  if (is_loaded || unreplayed_ != nullptr) {
+  if (is_loaded || defers_unreadable_requests_) {
     is_loading_ = false;
     run_slice(environment_.work_scheduler.get_slice_work());
     return;
@@ -247,22 +254,61 @@ void Replay::handle_load(bool is_loaded) {
 bool Replay::awaits_leader_vote() const {
   constexpr std::uint64_t max_election_count = 8;
   const NodeId view_leader = raft_.find_view_leader();
-  return is_damaged(raft_.get_condition()) && !has_leader_vote_ && view_leader != NodeId::None &&
+  const bool has_witness_record = std::ranges::any_of(requests_, [&](const std::string& request) {
+    return !is_deferred(decode_trusted<ClientRequest>(request).id);
+  });
+  return has_witness_record && !has_leader_vote_ && view_leader != NodeId::None &&
          environment_.peers.get_peer(view_leader).is_alive &&
          to_integer(raft_.get_term()) <
              to_integer(raft_.get_last_view().position.term) + max_election_count;
 }
 
-void Replay::replay_readable_requests(UnreplayedRequests& unreplayed) {
-  unreplayed_ = &unreplayed;
-  is_blocked_ = false;
-  evaluator_.reset();
-  handle_load(/*is_loaded=*/true);
+// A log that has such an entry proves the cluster version, even if this node's map is behind.
+bool Replay::may_defer() const {
+  return environment_.has_cluster_version(4) || !executor_.get_latest().get_unreplayed().is_empty();
+}
+
+void Replay::retry_blocked_replay() {
+  if (!is_blocked_) [[likely]] {
+    return;
+  }
+  if (!is_damaged(raft_.get_condition())) {
+    // A scrub of an earlier term has read all cells since, so this leader would never resign (D2).
+    is_blocked_ = false;
+    evaluator_.reset();
+    pins_.release_records();
+    replay_requests(std::exchange(callback_, nullptr));
+  } else if (raft_.get_condition() == CellCondition::Unreadable && may_defer() &&
+             !awaits_leader_vote()) {
+    is_blocked_ = false;
+    evaluator_.reset();
+    defers_unreadable_requests_ = true;
+    handle_load(/*is_loaded=*/true);
+  }
+}
+
+// pins_ holds every record that was readable. The writes to one record keep their order (S6).
+bool Replay::must_defer() {
+  return (defers_unreadable_requests_ && executor_.find_records(operations_, records_) > 0) ||
+         deferred_.shares_record(operations_) ||
+         (executor_.get_hash_mismatch().may_differ(operations_) && may_defer());
+}
+
+void Replay::defer_request(const std::string& encoded_request) {
+  const RequestId id = decode_trusted<ClientRequest>(encoded_request).id;
+  UnreplayedRequest item{encoded_request, overlapping_ids_.contains(id)};
+  if (!is_deferred(id)) {
+    COVER_BRANCH("D7_request_deferred");
+    executor_.append_entry(
+        {.kind = EntryKind::UnreplayedRequest, .detail = encode_to_string(item)});
+    appended_bytes_ += encoded_request.size();
+  }
+  deferred_.add_request(std::move(item));
 }
 
 bool Replay::is_logged(const ClientRequest& request) const {
   const ControlState& latest = executor_.get_latest();
-  return latest.find_request(request.id).state != RequestState::New;
+  return !is_deferred(request.id) && latest.find_request(request.id).state != RequestState::New;
 }
 
 // No request runs before the view, so no record changes between two slices.
@@ -328,13 +374,15 @@ std::size_t Replay::run_slice(std::size_t max_work) {
 
 bool Replay::begin_request(const std::string& encoded_request) {
   const ClientRequest request = open_request(encoded_request);
-  // S6: the writes to one record keep their order. pins_ holds every record that was readable.
-  if (unreplayed_ != nullptr && (executor_.find_records(operations_, records_) > 0 ||
-                                 unreplayed_->shares_record(operations_))) {
-    unreplayed_->add_request(request, operations_);
+  if (!is_logged(request) && must_defer()) {
+    defer_request(encoded_request);
     return false;
   }
   if (!must_execute(request)) {
+    if (is_deferred(request.id)) {
+      // It cannot have completed, and only an entry with its id releases its records.
+      executor_.append_entry({.kind = EntryKind::Cancel, .id = request.id});
+    }
     return false;
   }
   COVER_BRANCH("F2_replayed");

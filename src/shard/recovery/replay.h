@@ -15,7 +15,8 @@
 
 namespace tandemkv {
 
-// F2: executes the witness records that a client may have completed in the previous view.
+// F2: executes the witness records that a client may have completed in the previous view, and
+// before them the requests that earlier leaders have deferred (D7).
 class Replay {
  public:
   Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
@@ -30,18 +31,24 @@ class Replay {
   // Call at each tick and commit. Schedules the shard if the replay waits for capacity.
   void resume_requests();
   [[nodiscard]] bool is_complete() const { return !callback_; }
-  // A request that may have completed needs a record that this replica cannot read.
-  [[nodiscard]] bool is_blocked() const { return is_blocked_; }
-  // D2: the next election may get the vote of the view's leader, and so omit that request.
-  [[nodiscard]] bool awaits_leader_vote() const;
-  // D7: continues the replay, but moves each request that needs such a record to unreplayed.
-  // Precondition: is_blocked().
-  void replay_readable_requests(UnreplayedRequests& unreplayed);
+  // Call at each tick. Continues a replay that a failed load has blocked, if it can.
+  void retry_blocked_replay();
 
  private:
   void collect_overlapping_ids(const Vote& vote);
   // Fills operations_ and records_.
   ClientRequest open_request(const std::string& encoded_request);
+  // D2: the next election may get the vote of the view's leader, and so omit a blocked request.
+  [[nodiscard]] bool awaits_leader_vote() const;
+  // The log already has the request as an UnreplayedRequest.
+  [[nodiscard]] bool is_deferred(const RequestId& id) const {
+    return executor_.get_latest().get_unreplayed().has_id(id);
+  }
+  [[nodiscard]] bool may_defer() const;
+  // For the request that was opened last.
+  [[nodiscard]] bool must_defer();
+  // D7: leaves the request to a later leader.
+  void defer_request(const std::string& encoded_request);
   [[nodiscard]] bool is_logged(const ClientRequest& request) const;
   [[nodiscard]] bool must_execute(const ClientRequest& request) const;
   // Returns true if the request needs an evaluation, which it has begun.
@@ -70,9 +77,11 @@ class Replay {
   Epoch epoch_ = Epoch::None;
   RecordPins pins_;
   bool is_loading_ = false;
+  // A request that may have completed needs a record that this replica cannot read.
   bool is_blocked_ = false;
   bool has_leader_vote_ = false;
-  UnreplayedRequests* unreplayed_ = nullptr;  // Set by replay_readable_requests.
+  bool defers_unreadable_requests_ = false;
+  UnreplayedRequests deferred_;  // By this replay, whether or not the log had them before.
   std::function<void()> callback_;
   std::unique_ptr<Evaluator> evaluator_;  // Of the first of requests_, or null.
   std::size_t appended_bytes_ = 0;        // Of results and effects.

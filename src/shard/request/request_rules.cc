@@ -36,6 +36,13 @@ void RequestRules::run_attempt(Attempt& attempt) {
     gate_.await_admission(attempt);
     return;
   }
+  if (const UnreplayedRequests& unreplayed = latest_.get_unreplayed();
+      !unreplayed.is_empty() && unreplayed.blocks_request(request, attempt.operations))
+      [[unlikely]] {
+    COVER_BRANCH("D7_request_refused");
+    gate_.refuse_for_damage(attempt);
+    return;
+  }
   // R2: nothing may follow a causal write that a failover has lost.
   if (request.dependency.is_set() && !log_.has_position(request.dependency)) {
     COVER_BRANCH("R2_rolled_back");
@@ -264,9 +271,9 @@ void RequestRules::run_write(Attempt& attempt) {
   }
   // D4, D7: the absent voter may have the only right or readable version, and must be able to
   // return without a snapshot.
-  const bool is_log_at_limit =
-      leader_.omits_view() && log_.get_byte_count(log_.get_base_index(), log_.get_last_index()) >
-                                  environment_.settings.retained_log_bytes / 4;
+  const bool is_log_at_limit = !latest_.get_unreplayed().is_empty() &&
+                               log_.get_byte_count(log_.get_base_index(), log_.get_last_index()) >
+                                   environment_.settings.retained_log_bytes / 4;
   if ((is_log_at_limit || executor_.get_hash_mismatch().is_set()) &&
       leader_.get_progress().has_absent_intact_voter()) [[unlikely]] {
     gate_.refuse_for_damage(attempt);
@@ -609,7 +616,8 @@ void RequestRules::run_discard(Attempt& attempt) {
 void RequestRules::cancel_stale_record(const RequestId& id) {
   if (leader_.is_serving() && !leader_.is_paused() &&
       gate_.has_backlog_capacity(AdmissionClass::Control) &&
-      latest_.find_request(id).state == RequestState::New && !queues_.has_request(id)) {
+      latest_.find_request(id).state == RequestState::New && !queues_.has_request(id) &&
+      !latest_.get_unreplayed().has_id(id)) {
     COVER_BRANCH("S4_record_cancelled");
     executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
   }

@@ -47,13 +47,23 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       freed_results->push_back(result_index);
     }
   };
+  // A watermark or an expiry may have passed the id of a request while that awaited its replay. A
+  // completion would bring back an expired client without its watermark (D7).
+  const bool is_forgotten = !unreplayed_.is_empty() && entry.has_request() &&
+                            unreplayed_.erase_request(entry.id) &&
+                            clients_.find_request(entry.id).state != RequestState::New;
+  const auto add_completion = [&] {
+    if (!is_forgotten) [[likely]] {
+      clients_.add_completion(entry, index, free_result);
+    }
+  };
   switch (entry.kind) {
     case EntryKind::CausalWrite:
     case EntryKind::Cancel:
-      clients_.add_completion(entry, index, free_result);
+      add_completion();
       break;
     case EntryKind::StrongWrite: {
-      clients_.add_completion(entry, index, free_result);
+      add_completion();
       auto detail = decode_trusted<StrongWriteDetail>(entry.detail);
       entry_epoch_ = std::max(entry_epoch_, detail.epoch);
       if (entry.outcome == ErrorCode::Ok && !detail.participants.empty()) {
@@ -64,7 +74,7 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       break;
     }
     case EntryKind::Prepare:
-      clients_.add_completion(entry, index, free_result);
+      add_completion();
       if (entry.outcome == ErrorCode::Ok) {
         apply_yes_vote(entry, index);
       }
@@ -95,10 +105,17 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       hash_mismatch_ = decode_trusted<HashMismatch>(entry.detail);
       has_extensions_ = true;
       break;
+    case EntryKind::UnreplayedRequest:
+      unreplayed_.add_request(decode_trusted<UnreplayedRequest>(entry.detail));
+      has_extensions_ = true;
+      break;
     case EntryKind::ExpireRecord:
     case EntryKind::Marker:
     case EntryKind::TermLeader:
       break;
+  }
+  if (is_forgotten && entry.result == result_record_marker) [[unlikely]] {
+    free_result(entry.id, index);
   }
 }
 
@@ -203,12 +220,12 @@ std::string ControlState::encode_state() const {
   }
   encode_extensions(buffer);
   // Replicas of cluster version 3 must decode the state, and compute the same hash.
-  const bool has_damage = hash_mismatch_.is_set();
+  const bool has_damage = hash_mismatch_.is_set() || !unreplayed_.is_empty();
   if (fence_index_ != 0 || has_damage) {
     encode_fields(buffer, fence_index_);
   }
   if (has_damage) {
-    encode_fields(buffer, hash_mismatch_);
+    encode_fields(buffer, hash_mismatch_, unreplayed_.get_requests());
   }
   return std::string(buffer.get_view());
 }
@@ -279,6 +296,11 @@ ControlState ControlState::decode_state(std::string_view bytes) {
   state.decode_extensions(decoder);
   decoder.visit_added(state.fence_index_);
   decoder.visit_added(state.hash_mismatch_);
+  std::vector<UnreplayedRequest> unreplayed_requests;
+  decoder.visit_added(unreplayed_requests);
+  for (UnreplayedRequest& request : unreplayed_requests) {
+    state.unreplayed_.add_request(std::move(request));
+  }
   CHECK_INVARIANT(decoder.is_ok() && decoder.is_at_end(), "control state of {} bytes is malformed",
                   bytes.size());
   return state;

@@ -11,6 +11,7 @@
 #include "common/types.h"
 #include "data/footprint_table.h"
 #include "shard/integrity/hash_mismatch.h"
+#include "shard/integrity/unreplayed_requests.h"
 #include "shard/state/client_table.h"
 #include "shard/state/entry.h"
 
@@ -97,6 +98,7 @@ class ControlState {
   [[nodiscard]] LogIndex get_fence_index() const { return fence_index_; }
   // Whether it applies to a given replica is for CellIntegrity::get_hash_mismatch to say (D4).
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const { return hash_mismatch_; }
+  [[nodiscard]] const UnreplayedRequests& get_unreplayed() const { return unreplayed_; }
 
   // Equal states have equal encodings.
   [[nodiscard]] std::string encode_state() const;
@@ -123,6 +125,7 @@ class ControlState {
   Epoch entry_epoch_ = Epoch::None;
   LogIndex fence_index_ = 0;
   HashMismatch hash_mismatch_;
+  UnreplayedRequests unreplayed_;
   bool has_extensions_ = false;  // Part of the encoding, whose hash the replicas compare.
 };
 

@@ -35,6 +35,7 @@ enum class EntryKind : std::uint8_t {
   Fence = 20,              // Empty (R11).
   TermLeader = 22,         // TermLeader. Needs cluster version 4.
   HashMismatch = 24,       // HashMismatch, which replaces the previous one (D4).
+  UnreplayedRequest = 25,  // UnreplayedRequest. The later entry with its id releases it (D7).
 };
 
 // X4: an earlier entry has begun the record's removal.
