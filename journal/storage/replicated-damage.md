@@ -17,8 +17,8 @@ The control state holds the differing buckets and the index of the scrub's marke
 The leader refuses from the append on. `status` shows it from the commit on, so what an operator has seen is never lost.
 
 **The replay needs no view.** The review proposed a view after the entry, so that S1 rejects stale witnesses. A view cannot follow while another is pending, and a winner's log can end between the two entries.
-The argument is shorter without it: a write completes early only through the leader's witness, which takes no write to such a record after the entry. So every complete one precedes the entry in the log,
-and a winner that has the entry skips all others, however many witnesses hold them. While such an entry is pending, nothing is fast, since the winner may or may not have it.
+The first version (`ca91abf3`) instead kept those records off the fast path for every leader, and all records while the entry was pending, so that a replay could skip them. That worked, but a mistake in it would lose a write.
+Once a replay could [defer a request](#an-unreplayable-write-is-a-log-entry), the mutation check found the skip redundant, and it was removed: a leader in conflict defers the write, however many witnesses hold it.
 
 **An entry that simply ends the conflict is wrong.** It also reaches the wrong replica, which may have missed its verdict or have been absent, and which would then serve its version. The local marks did not have that fault.
 
@@ -37,7 +37,7 @@ or crashed within a sync of it, stayed intact and could lead.
 **Other uses of a disputed version.** If the control states differ, a commit decision copied the leader's prepared effects to all replicas, and a retry got the leader's stored outcome. Both now wait.
 A subscription that resumes on a disputed record gets a gap instead of earlier entries.
 
-**Cost.** An entry of about 2 KB per scrub that finds a difference. The differing buckets have no fast path until a scrub of all members agrees, also after a plain outvote. A conflict now keeps its buckets
+**Cost.** An entry of about 2 KB per scrub that finds a difference. A conflict now keeps its buckets
 through a restart, where it used to cover all records until the next scrub.
 
 **What remains of the local copies.** Before cluster version 4 no entry may be appended, and entries have no checksums. So a conflict that is found then keeps its stored mark, the two wire flags,
@@ -60,9 +60,7 @@ The leader now logs each such request, and the control state keeps them in order
 | Replay within a term | Not built. The leader resigns, as before, so there is one replay, and no request runs beside it |
 | When to defer | At once. The old leader first waited for a better candidate, since it could not hand over without a view |
 
-A write to a record over which the leader is in conflict is deferred too, if it may be complete. That covers a conflict that has no entry yet.
-
-**Cost.** The old mechanism is deleted, so before cluster version 4 such a write stops its shard under a leader of this release, until the version rises or a replica can read the record. Nothing is lost.
+**Cost.** The old mechanism is deleted, so before cluster version 4 such a write stops its shard under a leader of this release, until the version rises or a replica can read the record. So does a write to a disputed record, which 0.3.3 replays. Nothing is lost.
 
 ## Facts that are still local
 

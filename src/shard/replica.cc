@@ -296,8 +296,10 @@ SlowReason Replica::record_request(const ClientRequest& request, Operations oper
   if (leader_) {
     return SlowReason::OldView;  // The leader's own witness decides when it executes (S2).
   }
-  // A replay would evaluate the request on one version, and overwrite the others (D4).
-  if (integrity_.get_unlogged_mismatch().may_differ(operations)) [[unlikely]] {
+  // A failover could have to defer a request for these records until they are usable (D4, D7).
+  if (const UnreplayedRequests& unreplayed = state_.get_committed().get_unreplayed();
+      get_hash_mismatch().may_differ(operations) ||
+      (!unreplayed.is_empty() && unreplayed.shares_record(operations))) [[unlikely]] {
     return SlowReason::Unverified;
   }
   const RaftState& raft = raft_.get_state();

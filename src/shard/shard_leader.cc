@@ -313,8 +313,7 @@ void ShardLeader::append_hash_mismatch(const HashMismatch& mismatch) {
   leader_.announce_commit(raft_.get_log().get_last_index());
 }
 
-// A conflict from before cluster version 4 is known only to some replicas. Its entry follows the
-// view, so it makes no replay skip a write of an earlier view.
+// A conflict from before cluster version 4 is known only to some replicas.
 void ShardLeader::log_unlogged_mismatch() {
   const HashMismatch& logged = get_latest().get_hash_mismatch();
   if (executor_.get_hash_mismatch().is_set() && !logged.is_set() &&

@@ -637,6 +637,7 @@ TEST_P(ConflictScenario, ReplaysNoWriteOnRecordThatDiffers) {
   const PendingReply reply = submit_request(session, make_claim("player:7"));
   run_for(10ms);
   ASSERT_EQ(*witness_count, 2);
+  EXPECT_EQ(suspect.get_replica(first_shard).get_witness().get_records().count_items(get_key()), 0);
   leader.stop_process(Failure::ProcessCrash);
 
   EXPECT_FALSE(wait_for_reply(reply).is_ok());

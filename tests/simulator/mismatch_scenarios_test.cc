@@ -38,6 +38,12 @@ class LoggedMismatchScenario : public DamageScenario {
           return node == nullptr || envelope.destination == &node->get_host();
         });
   }
+  void drop_verdicts(const SimulatedNode* node) {
+    filter_messages<ScrubRequest>(
+        FilterAction::Drop, [node](const Envelope& envelope, const auto& request) {
+          return envelope.destination == &node->get_host() && request.has_verdict;
+        });
+  }
   void elect_suspect() {
     restrict_elections(suspect_);
     leader_->stop_process(Failure::ProcessCrash);
@@ -53,6 +59,34 @@ class LoggedMismatchScenario : public DamageScenario {
     wait_until("the entry has committed", [&] { return has_conflict(leader); });
     return leader;
   }
+  // Of five replicas, only suspect_ and two that have missed the conflict remain. Those witness a
+  // write that succeeds only on the wrong version.
+  PendingReply fail_over_with_stale_witnesses() {
+    options_.replica_count = 5;
+    start_with_frequent_scrubs();
+    const std::vector stale_nodes{followers_[2], followers_[3]};
+    const FilterId appends = drop_appends(first_shard, stale_nodes);
+    // Its hash would give the leader's version a majority.
+    filter_messages<ScrubReply>(FilterAction::Drop, [&](const Envelope& envelope,
+                                                        ScrubReply reply) {
+      if (envelope.source != &followers_[1]->get_host()) {
+        return false;
+      }
+      reply.stage = ScrubStage::Ended;
+      get_network().inject_frame(envelope.connection, encode_to_string(ScrubReply::type, reply));
+      return true;
+    });
+    restrict_elections(suspect_);
+    lose_owner(*suspect_);
+    wait_until("the suspect knows of the conflict", [&] { return has_conflict(*suspect_); });
+    filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
+    PendingReply reply = submit_request(session_, make_claim("player:7"));
+    wait_for_witness_records(stale_nodes, 1);
+    followers_[1]->stop_process(Failure::ProcessCrash);
+    leader_->stop_process(Failure::ProcessCrash);
+    get_network().remove_filter(appends);
+    return reply;
+  }
   void expect_refused_owner() {
     EXPECT_THAT(execute_request(open_idle_session(), make_get(Strong, "owner")).status.message,
                 HasSubstr("is damaged"));
@@ -61,8 +95,11 @@ class LoggedMismatchScenario : public DamageScenario {
     cluster_->end_faults();
     const auto has_ended = [&] {
       const SimulatedNode* const leader = cluster_->find_leader(first_shard);
-      return leader != nullptr &&
-             !leader->get_state(first_shard).get_committed().get_hash_mismatch().is_set();
+      if (leader == nullptr) {
+        return false;
+      }
+      const ControlState& state = leader->get_state(first_shard).get_committed();
+      return !state.get_hash_mismatch().is_set() && state.get_unreplayed().is_empty();
     };
     wait_until("the mismatch has ended", has_ended, 120s);
     EXPECT_EQ(read_value("owner"), expected_owner);
@@ -112,31 +149,21 @@ TEST_F(LoggedMismatchScenario, OutlastsCheckpointAndRestartOfAllReplicas) {
 }
 
 TEST_F(LoggedMismatchScenario, TwoStaleWitnessesOfFiveCauseNoReplayOnRecordThatDiffers) {
-  options_.replica_count = 5;
-  start_with_frequent_scrubs();
-  const std::vector stale_nodes{followers_[2], followers_[3]};
-  const FilterId appends = drop_appends(first_shard, stale_nodes);
-  // Its hash would give the leader's version a majority.
-  filter_messages<ScrubReply>(FilterAction::Drop, [&](const Envelope& envelope, ScrubReply reply) {
-    if (envelope.source != &followers_[1]->get_host()) {
-      return false;
-    }
-    reply.stage = ScrubStage::Ended;
-    get_network().inject_frame(envelope.connection, encode_to_string(ScrubReply::type, reply));
-    return true;
-  });
-  restrict_elections(suspect_);
-  lose_owner(*suspect_);
-  wait_until("the suspect knows of the conflict", [&] { return has_conflict(*suspect_); });
-  filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
-  const PendingReply reply = submit_request(session_, make_claim("player:7"));
-  wait_for_witness_records(stale_nodes, 1);
-  followers_[1]->stop_process(Failure::ProcessCrash);
-  leader_->stop_process(Failure::ProcessCrash);
-  get_network().remove_filter(appends);
-  elect_suspect();
+  const PendingReply reply = fail_over_with_stale_witnesses();
+  wait_for_leader();
 
   EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(suspect_->get_counters().replayed_writes, 0);
+  expect_recovery();
+}
+
+TEST_F(LoggedMismatchScenario, TwoStaleWitnessesStopReplayUntilClusterVersion4) {
+  options_.cluster_version = 3;
+  const PendingReply reply = fail_over_with_stale_witnesses();
+  EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  cluster_->raise_cluster_version();
+
+  EXPECT_EQ(&wait_for_leader(), suspect_);
   EXPECT_EQ(suspect_->get_counters().replayed_writes, 0);
   expect_recovery();
 }
@@ -173,10 +200,7 @@ TEST_F(LoggedMismatchScenario, LeaderThatGaveNoHashGivesNoHistoryOfRecordThatDif
 
 TEST_F(LoggedMismatchScenario, OutvotedReplicaThatMissesItsVerdictServesNoWrongRecord) {
   start_with_frequent_scrubs();
-  filter_messages<ScrubRequest>(
-      FilterAction::Drop, [&](const Envelope& envelope, const auto& request) {
-        return envelope.destination == &suspect_->get_host() && request.has_verdict;
-      });
+  drop_verdicts(suspect_);
   lose_owner(*suspect_);
   wait_until("the suspect has the entry", [&] { return has_conflict(*suspect_); });
   EXPECT_EQ(read_value("owner"), "player:42");
@@ -220,8 +244,7 @@ TEST_F(LoggedMismatchScenario, ConflictDoesNotEndForReplicaThatIsAbsentFromTheAg
   expect_recovery();
 }
 
-// The absent replica keeps the mismatch in force, so the next leader replays no write to its
-// records.
+// The absent replica keeps the mismatch in force, but only for itself.
 TEST_F(LoggedMismatchScenario, KeepsWriteOfConfirmedLeaderThroughFailover) {
   options_.replica_count = 5;
   start_with_frequent_scrubs();
@@ -241,28 +264,27 @@ TEST_F(LoggedMismatchScenario, KeepsWriteOfConfirmedLeaderThroughFailover) {
   expect_recovery("player:7");
 }
 
-// The confirmed leader executes the write, and its successor would not replay it.
-TEST_F(LoggedMismatchScenario, WriteBehindPendingEntryIsNotFast) {
+TEST_F(LoggedMismatchScenario, OutvotedSuccessorNeitherLosesNorRepeatsCompleteWrite) {
+  options_.replica_count = 5;
   start_with_frequent_scrubs();
-  ASSERT_EQ(read_value("owner"), "player:42");
+  drop_verdicts(suspect_);
   lose_owner(*suspect_);
-  const auto has_entry = [&] {
-    const ShardLeader* const leader = leader_->find_replica(first_shard)->get_leader();
-    return leader != nullptr && leader->get_latest().get_hash_mismatch().is_set();
-  };
-  filter_messages<Append>(FilterAction::Drop, [&](const Envelope&, const auto& append) {
-    return append.shard == first_shard && has_entry();
-  });
-  wait_until("the entry is pending", has_entry);
-  const std::uint64_t write_count = leader_->get_counters().strong_writes;
-  const PendingReply reply = submit_request(session_, make_set(Strong, "owner", "player:7"));
-  wait_for_witness_records(followers_, 1);
-  run_for(20ms);
+  wait_until("the suspect has the entry", [&] { return has_conflict(*suspect_); });
+  drop_scrub_requests();
+  ASSERT_EQ(read_value("owner"), "player:42");
+  run_for(100ms);
+  const FilterId appends = drop_appends();
+  // Its condition is false on the suspect's version.
+  ASSERT_TRUE(execute_request(session_, Request(Strong)
+                                            .require_equal(get_key(), "owner", "player:42")
+                                            .set_field(get_key(), "owner", "player:7"))
+                  .used_fast_path);
+  leader_->stop_process(Failure::ProcessCrash);
+  run_for(1ms);
+  get_network().remove_filter(appends);
+  elect_suspect();
 
-  ASSERT_GT(leader_->get_counters().strong_writes, write_count);
-  EXPECT_FALSE(reply->has_value());
-  get_network().end_faults();
-  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  expect_refused_owner();
   expect_recovery("player:7");
 }
 

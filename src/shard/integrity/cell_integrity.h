@@ -55,8 +55,7 @@ class CellIntegrity {
 
   // A conflict that a scrub has found before cluster version 4 has no log entry. Each replica
   // stores its own copy instead, which spreads with the leader's Appends and snapshots.
-  [[nodiscard]] const HashMismatch& get_unlogged_mismatch() const { return unlogged_mismatch_; }
-  // As HashMismatch::apply_verdict.
+  // This one is as HashMismatch::apply_verdict.
   void apply_unlogged_verdict(const HashMismatch& verdict, bool has_all_members);
   // The leader has an unlogged mismatch.
   void record_unlogged_mismatch(NodeId leader);

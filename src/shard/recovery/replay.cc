@@ -59,16 +59,13 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       leader_ids.insert(decode_trusted<ClientRequest>(encoded_request).id);
     }
   }
-  // A replay would evaluate a write on one version of a record that differs, and overwrite the
-  // others (D4). No such write completes early after the entry of the mismatch, and this log has
-  // those before it. Without an entry, the proof is that threshold verified voters lack it (S3).
+  // A witness that has missed a conflict accepts writes to its records (D4). Such a write need not
+  // be deferred if threshold verified voters lack it, since it then has no superquorum (S3).
   const auto is_disputed_and_incomplete = [&](const RequestId& id,
                                               std::string_view encoded_request) {
     decode_trusted_operations(decode_trusted<ClientRequest>(encoded_request).operations,
                               operations_);
-    const bool lacks_superquorum = verified_vote_count - verified_copy_counts[id] >= threshold;
-    return executor.get_latest().get_hash_mismatch().may_differ(operations_) ||
-           (lacks_superquorum && executor.get_hash_mismatch().may_differ(operations_));
+    return verified_vote_count - verified_copy_counts[id] >= threshold && is_disputed();
   };
   for (const auto& [id, copies] : copies_by_id) {
     if (copies.size() + bad_copy_counts[id] >= threshold && !is_deferred(id) &&
@@ -123,11 +120,18 @@ void Replay::replay_requests(std::function<void()> callback) {
   }
   callback_ = std::move(callback);
   std::vector<Record*> records;
+  bool has_disputed_request = false;
   for (const std::string& encoded_request : requests_) {
-    open_request(encoded_request);
+    const ClientRequest request = open_request(encoded_request);
     records.insert(records.end(), records_.begin(), records_.end());
+    has_disputed_request |= !is_logged(request) && is_disputed();
   }
   is_loading_ = true;
+  // It can be neither replayed nor skipped, so the shard waits for cluster version 4 (D7).
+  if (has_disputed_request && !may_defer()) [[unlikely]] {
+    is_blocked_ = true;
+    return;
+  }
   executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this),
                          [this, lifetime = std::weak_ptr(lifetime_)](Record& record) {
                            if (!lifetime.expired()) {
@@ -273,7 +277,7 @@ void Replay::retry_blocked_replay() {
     return;
   }
   if (!is_damaged(raft_.get_condition())) {
-    // A scrub of an earlier term has read all cells since, so this leader would never resign (D2).
+    // Such a leader never resigns (D2). A scrub may have read all cells, or the version has risen.
     is_blocked_ = false;
     evaluator_.reset();
     pins_.release_records();
@@ -287,11 +291,12 @@ void Replay::retry_blocked_replay() {
   }
 }
 
+bool Replay::is_disputed() const { return executor_.get_hash_mismatch().may_differ(operations_); }
+
 // pins_ holds every record that was readable. The writes to one record keep their order (S6).
 bool Replay::must_defer() {
   return (defers_unreadable_requests_ && executor_.find_records(operations_, records_) > 0) ||
-         deferred_.shares_record(operations_) ||
-         (executor_.get_hash_mismatch().may_differ(operations_) && may_defer());
+         deferred_.shares_record(operations_) || (is_disputed() && may_defer());
 }
 
 void Replay::defer_request(const std::string& encoded_request) {

@@ -31,7 +31,7 @@ class Replay {
   // Call at each tick and commit. Schedules the shard if the replay waits for capacity.
   void resume_requests();
   [[nodiscard]] bool is_complete() const { return !callback_; }
-  // Call at each tick. Continues a replay that a failed load has blocked, if it can.
+  // Call at each tick. Continues a replay that is blocked, if it can.
   void retry_blocked_replay();
 
  private:
@@ -45,7 +45,8 @@ class Replay {
     return executor_.get_latest().get_unreplayed().has_id(id);
   }
   [[nodiscard]] bool may_defer() const;
-  // For the request that was opened last.
+  // These two are for the request that was opened last.
+  [[nodiscard]] bool is_disputed() const;
   [[nodiscard]] bool must_defer();
   // D7: leaves the request to a later leader.
   void defer_request(const std::string& encoded_request);
@@ -77,7 +78,7 @@ class Replay {
   Epoch epoch_ = Epoch::None;
   RecordPins pins_;
   bool is_loading_ = false;
-  // A request that may have completed needs a record that this replica cannot read.
+  // A request that may have completed needs a record that this replica cannot use.
   bool is_blocked_ = false;
   bool has_leader_vote_ = false;
   bool defers_unreadable_requests_ = false;

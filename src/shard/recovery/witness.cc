@@ -106,15 +106,6 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }
-  // No write to a record that differs may complete early, since a replay skips it (D4).
-  if (committed.get_hash_mismatch().may_differ(operations)) [[unlikely]] {
-    return SlowReason::Unverified;
-  }
-  // The leader refuses it, and a failover would add it to the requests that wait (D7).
-  if (const UnreplayedRequests& unreplayed = committed.get_unreplayed();
-      !unreplayed.is_empty() && unreplayed.shares_record(operations)) [[unlikely]] {
-    return SlowReason::Unverified;
-  }
   if (has_time_to_live(operations)) {
     return SlowReason::Time;
   }

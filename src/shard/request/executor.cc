@@ -40,9 +40,6 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
 void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
                                  LogIndex index) {
   latest_.apply_entry(entry, index);
-  if (entry.kind == EntryKind::HashMismatch) [[unlikely]] {
-    mismatch_index_ = index;
-  }
   client_table_.set_byte_count(latest_.get_client_bytes());
   versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index);
   pending_entries_.set_byte_count(get_pending_bytes() + get_varint_size(stored_entry.size()) +

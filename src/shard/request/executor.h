@@ -45,10 +45,6 @@ class Executor {
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const {
     return integrity_.get_hash_mismatch(latest_);
   }
-  // The next leader's log may or may not have that entry.
-  [[nodiscard]] bool has_pending_mismatch() const {
-    return mismatch_index_ > raft_.get_commit_index();
-  }
   [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   [[nodiscard]] CellCache& get_cache() const { return cache_; }
@@ -137,7 +133,6 @@ class Executor {
   const CellIntegrity& integrity_;
   CellCache& cache_;
   ControlState latest_;
-  LogIndex mismatch_index_ = 0;  // Of the last HashMismatch entry that was pending in this term.
   PendingVersions versions_;
   Reservation pending_entries_;
   Reservation pinned_memory_;                                // Of versions_.

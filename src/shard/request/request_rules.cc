@@ -376,11 +376,6 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   if (reason == SlowReason::None && evaluation.result.size() > max_usual_request_bytes) {
     reason = SlowReason::Capacity;
   }
-  // A replay skips the records that differ according to the winner's log, which may end at any
-  // pending entry. The witness tests the committed state (D4).
-  if (reason == SlowReason::None && executor_.has_pending_mismatch()) {
-    reason = SlowReason::Unverified;
-  }
   if (reason == SlowReason::None) {
     reason = witness_.record_request(request, attempt.operations, index, raft_, committed_);
   }
