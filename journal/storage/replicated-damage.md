@@ -69,7 +69,7 @@ The leader now logs each such request, and the control state keeps them in order
 | Unconfirmed | It cannot be: it follows from the generation |
 | Unreadable | The next read fails again |
 | Diverged by a scrub | The mismatch covers it |
-| Diverged by `shard rebuild` | Within one WAL sync of the command. `status` then shows no rebuild, and a conflict goes on |
+| Diverged by `shard rebuild` | It could be, within one WAL sync of the reply. The reply now follows that sync |
 | A difference that `shard compare` or a backup sees | The command reports it, and the next scrub finds it |
 | A mismatch whose entry has not committed | As if the leader had crashed before the last hash |
 

@@ -58,6 +58,7 @@ class Node {
   [[nodiscard]] ClusterClock& get_cluster_clock() { return cluster_clock_; }
   [[nodiscard]] RandomSource& get_random() { return random_; }
   [[nodiscard]] Transport& get_transport() { return environment_.transport; }
+  [[nodiscard]] GroupCommit& get_group_commit() { return group_commit_; }
   [[nodiscard]] const GroupCommit& get_group_commit() const { return group_commit_; }
   [[nodiscard]] RecordStore& get_store() const { return environment_.store; }
   [[nodiscard]] const PeerState& get_peer(NodeId node) { return links_.get_peer(node); }

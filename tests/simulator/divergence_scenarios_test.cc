@@ -44,5 +44,43 @@ TEST_F(UnstoredDivergenceScenario, OutlastsRestartAndEndsWithRebuild) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+class RebuildCommandScenario : public ScenarioTest {};
+
+TEST_F(RebuildCommandScenario, DeclarationOutlastsPowerLossAfterItsReply) {
+  options_.replica_count = 3;
+  options_.has_admin_service = true;
+  start_cluster();
+  SimulatedNode& node = *get_followers().front();
+  ConnectionId connection = ConnectionId::None;
+  filter_messages<ClientRequest>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    connection = envelope.destination == &node.get_host() ? envelope.connection : connection;
+    return false;
+  });
+  ASSERT_TRUE(execute_request(open_session(), make_set(Consistency::Strong, "owner", "1")).is_ok());
+  run_for(100ms);
+  bool has_reply = false;
+  filter_messages<AdminReply>(FilterAction::Drop, [&](const Envelope&, const auto& reply) {
+    return has_reply = reply.code == ErrorCode::Ok;
+  });
+  node.get_storage().set_extra_latency(DiskOperation::WalWrite, 20ms);
+  node.get_storage().set_extra_latency(DiskOperation::StoreWrite, 10s);
+  const std::string arguments =
+      fmt::format(R"({{"shard": 0, "term": {}}})", node.get_raft_state(first_shard).get_term());
+  ByteBuffer payload;
+  encode_fields(payload, AdminRequest::type);
+  encode_fields(payload, AdminRequest{1, "rebuild", arguments});
+  get_network().inject_frame(connection, std::string(payload.get_view()));
+  run_for(10ms);
+  EXPECT_FALSE(has_reply);  // A power loss could still tear the write.
+  wait_until("the command has succeeded", [&] { return has_reply; });
+  get_network().end_faults();
+  node.stop_process(Failure::PowerLoss);
+  node.get_storage().clear_extra_latencies();
+  node.start_process();
+
+  EXPECT_EQ(node.find_replica(first_shard)->get_integrity().get_condition(),
+            CellCondition::Diverged);
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "net/transport.h"
+#include "wal/group_commit.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -28,9 +29,13 @@ class AdminResponder {
   void send_json(const nlohmann::json& body = nlohmann::json::object()) const {
     send_bytes(body.dump());
   }
+  // Like send_json(), once every WAL record so far is durable.
+  void send_json_after_sync(GroupCommit& group_commit) const;
   void send_error(const Status& status) const { send_bytes(status.message, status.code); }
 
  private:
+  void log_result(std::string_view body, ErrorCode code) const;
+
   Transport* transport_;
   ConnectionId connection_;
   std::uint64_t tag_;

@@ -167,7 +167,8 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
   } else {
     node.get_worker().get_damage_handler().mark_replica(*replica, CellCondition::Diverged,
                                                         "an operator has declared that");
-    responder.send_json();
+    // Only this replica holds the declaration, so the reply promises that a crash keeps it (D2).
+    responder.send_json_after_sync(node.get_group_commit());
   }
 }
 
