@@ -19,7 +19,8 @@ class KeyPrefixLease {
   KeyPrefixLease& operator=(const KeyPrefixLease&) = delete;
   ~KeyPrefixLease();
 
-  // Takes or renews the lease. Returns the conditions that no such record is written from now on.
+  // Takes or renews the lease, for at most 5 s. Returns the conditions that no such record is
+  // written from now on.
   Result<Request> acquire_prefixes(std::chrono::milliseconds duration);
   [[nodiscard]] std::size_t get_condition_count() const { return condition_count_; }
 

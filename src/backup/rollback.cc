@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "backup/key_prefix_lease.h"
 #include "backup/record_loader.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
@@ -338,6 +339,11 @@ Result<bool> Rollback::apply_changes(const std::function<void(std::string_view)>
 }
 
 Status Rollback::load_records() {
+  // A cluster that cannot lease the prefixes refuses that before any record changes.
+  KeyPrefixLease lease(client_, key_prefixes_);
+  if (Status status = lease.acquire_prefixes({}).get_status(); !status.is_ok()) {
+    return status;
+  }
   RecordLoader loader(client_);
   for (const auto& [key, record] : records_) {
     for (const Operation& operation : record.get_operations()) {
@@ -347,6 +353,10 @@ Status Rollback::load_records() {
     }
   }
   if (Status status = loader.finish_records(); !status.is_ok()) {
+    return status;
+  }
+  // Without the lease, the scan could miss an item that keeps moving.
+  if (Status status = lease.acquire_prefixes(tool_request_timeout).get_status(); !status.is_ok()) {
     return status;
   }
   const Result<std::set<std::string>> new_keys = find_other_keys(client_, key_prefixes_, records_);

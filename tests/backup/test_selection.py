@@ -69,12 +69,17 @@ def test_rollback_keeps_one_moved_item(cluster, session, tmp_path, prefix):
 def test_rollback_in_several_requests_reports_new_record(cluster, session, tmp_path):
     create_records(session, "player:3:", 3000)
     cluster.run_client_command("backup", tmp_path / "backup")
-    with pytest.raises(subprocess.CalledProcessError) as error, move_sword(session, "player:3:"):
-        cluster.run_client_command("restore", tmp_path / "backup", "--prefix", "player:3:")
-    assert "another client has created key" in error.value.stderr
-    output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", "player:3:")
-    assert output.endswith("in several requests.\n")
-    assert cluster.run_client_command("scan", "player:3:bag") == "player:3:bag:0\n"
+    for _ in range(3):
+        try:
+            with move_sword(session, "player:3:"):
+                cluster.run_client_command("restore", tmp_path / "backup", "--prefix", "player:3:")
+        except subprocess.CalledProcessError as error:
+            assert "another client has created key" in error.stderr
+        else:  # The rollback has deleted the sword's record before its next move.
+            assert len(cluster.run_client_command("scan", "player:3:bag").splitlines()) == 1
+        output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", "player:3:")
+        assert output.endswith("in several requests.\n")
+        assert cluster.run_client_command("scan", "player:3:bag") == "player:3:bag:0\n"
 
 
 @pytest.mark.parametrize("prefix, record_count", [("player:4:", 0), ("{player:5}:", 0),
