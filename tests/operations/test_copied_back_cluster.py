@@ -8,8 +8,10 @@ import subprocess
 import threading
 
 import pytest
+import redis
 
 from cluster_fixtures import BIN_DIRECTORY, run_cluster
+from gateway_process import start_gateway
 from tandemkv import Client, Request, TandemKVError
 
 TIMEOUT_SECONDS = 60
@@ -131,3 +133,17 @@ def test_fails_requests_of_running_client(cluster, tmp_path):
 
         with pytest.raises(TandemKVError, match="replaced by an earlier copy"):
             session.execute_request(Request().get_field("player", "item"))
+
+
+def test_closes_subscriber_of_gateway_channel(cluster, tmp_path):
+    with start_gateway(cluster) as gateway:
+        subscriber = redis.Connection(port=gateway.port, socket_timeout=TIMEOUT_SECONDS)
+        subscriber.send_command("SUBSCRIBE", "news")
+        assert subscriber.read_response() == [b"subscribe", b"news", 1]
+        redis.Redis(port=gateway.port).publish("news", "old")
+        assert subscriber.read_response() == [b"message", b"news", b"old"]
+
+        put_back_copy(cluster, tmp_path)
+
+        with pytest.raises(redis.ConnectionError):
+            subscriber.read_response()

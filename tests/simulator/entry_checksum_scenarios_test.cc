@@ -136,6 +136,26 @@ TEST_F(EntryChecksumScenario, LeaderDiscardsEntryThatChangesBeforeItsCommit) {
   EXPECT_EQ(read_value("owner"), "player:2");
 }
 
+TEST_F(EntryChecksumScenario, SoleReplicaServesWithoutChangedEntryAfterVouch) {
+  options_.replica_count = 1;
+  start_cluster();
+  write_value("owner", "player:1");
+  leader_ = &wait_for_leader();
+  change_value(leader_, write_causal_value());
+  wait_for_trust(leader_, Trust::Excluded);
+  run_for(3s);
+  ASSERT_FALSE(leader_->is_leader(first_shard));
+  ASSERT_TRUE(get_raft(leader_).get_hard_state().is_exclusion_revocable);
+
+  leader_->get_process().post_event(
+      [&] { leader_->find_replica(first_shard)->get_raft().vouch_for_disk(); });
+
+  EXPECT_EQ(read_value("owner"), "player:1");
+  leader_->stop_process(Failure::ProcessCrash);
+  leader_->start_process();
+  EXPECT_EQ(get_raft(leader_).get_trust(), Trust::Verified);
+}
+
 TEST_F(EntryChecksumScenario, WinnerOfElectionDoesNotLeadWithChangedEntry) {
   start_replicas();
   change_unapplied_entry_of_follower();
