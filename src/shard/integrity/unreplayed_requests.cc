@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/codec.h"
+
 namespace tandemkv {
 namespace {
 
