@@ -18,6 +18,7 @@ MIGRATION_CALLERS = {
     "node/node",
     "node/node_identity",
     "server/server",
+    "shard/recovery/replay",
     "store/posix/store_opening",
     "store/tables/catalog_log",
 }

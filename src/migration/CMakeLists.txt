@@ -12,6 +12,7 @@ endfunction()
 
 tandemkv_add_migration(store_tables DETERMINISTIC partition_catalog.cc)
 tandemkv_add_migration(store_posix rocksdb_import.cc store_conversion.cc)
+tandemkv_add_migration(shard DETERMINISTIC witness_records.cc)
 tandemkv_add_migration(node DETERMINISTIC legacy_cluster_id.cc stored_map.cc)
 tandemkv_add_migration(backup legacy_backup.cc)
 tandemkv_add_migration(server record_converter.cc)

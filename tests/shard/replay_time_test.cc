@@ -1,6 +1,6 @@
-#include "shard/recovery/replay_time.h"
-
 #include <gtest/gtest.h>
+
+#include "migration/witness_records.h"
 
 namespace tandemkv {
 namespace {

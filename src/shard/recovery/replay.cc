@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/instrumentation.h"
-#include "shard/recovery/replay_time.h"
+#include "migration/witness_records.h"
 #include "shard/request/transaction_parts.h"
 #include "wire/request_checksum.h"
 
@@ -46,7 +46,10 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
       }
       verified_copy_counts[request.id] += vote.trust == Trust::Verified ? 1 : 0;
     }
-    collect_overlapping_ids(vote);
+    // A restarted witness can also hold records that it had dropped.
+    overlapping_ids_.merge(find_overlapping_ids(vote.witness_records, [this](const auto& request) {
+      return is_logged(request) || !is_request_intact(request);
+    }));
   }
   // S2, S3: a request completes early only after the view's leader has recorded it durably.
   const auto leader_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
@@ -75,30 +78,6 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
         incomplete_ids_.insert(id);
       }
       epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
-    }
-  }
-}
-
-// T9. Only a witness of release 0.3.0 or earlier holds a prepare and such a mutation. The latter
-// may have completed, so the prepare's lock must not exclude it. Two requests that reach the
-// threshold without a common voter are both incomplete (S3).
-void Replay::collect_overlapping_ids(const Vote& vote) {
-  std::map<std::string_view, RequestId> first_writers;  // By key.
-  for (const std::string& encoded_request : vote.witness_records) {
-    const auto request = decode_trusted<ClientRequest>(encoded_request);
-    // A restarted witness can also hold records that it had dropped.
-    if (is_logged(request) || !is_request_intact(request)) {
-      continue;
-    }
-    decode_trusted_operations(request.operations, operations_);
-    for (const Operation& operation : operations_) {
-      if (!operation.is_mutation()) {
-        continue;
-      }
-      if (const RequestId& id = first_writers.try_emplace(operation.key, request.id).first->second;
-          id != request.id) {
-        overlapping_ids_.insert({id, request.id});
-      }
     }
   }
 }

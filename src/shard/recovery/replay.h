@@ -35,7 +35,6 @@ class Replay {
   void retry_blocked_replay();
 
  private:
-  void collect_overlapping_ids(const Vote& vote);
   // Fills operations_ and records_.
   ClientRequest open_request(const std::string& encoded_request);
   // D2: the next election may get the vote of the view's leader, and so omit a blocked request.
