@@ -45,11 +45,22 @@ ran 0.3.3 for less time than that release's own search takes, and was then upgra
 
 Stored outcomes index the request's own operations, so they stay valid without the second test.
 
+## Measured
+
+| Check | 0.3.3 | 0.4.0 |
+|---|---|---|
+| Fast strong writes of 100, after four of five nodes have restarted without the fifth | 0 | 100 |
+
+Without the list of unconverted shards for data of 0.2.0, `test_released_data.py` applies a payment of 0.1.0 a second time.
+
 ## Wrong guesses
 
 - The scripted cluster of the client's unit tests had reported level 0, so three tests had never met H8's watch or a parallel commit. The script now announces elections, as nodes do.
 - `SlowsOnlyTheWriterThatOutrunsAMajorityOfStores` requires more than 10 writes in each second, and B8's rate falls to 9 or 10 in one of them in 22 of 60 seeds. Without the
   FeatureLevel entry, its default seed was one of those.
+- The first rolling test killed some nodes with SIGKILL. A crash may lose causal writes, and the session's next request then fails as P3 requires. It now uses SIGTERM, as the procedure does;
+  `upgrade_after_kill_under_load.py` covers crashes.
+- `status --check` passed just before the version rose, and a `restore` that followed it failed. It now waits if every node knows a later version.
 - The review counted the known issue of keyed commands across a gateway's upgrade as one of mixed clusters. The stored outcome of 0.2.0 outlives its gateway by a day, so the
   repeat still gets `DUPLICATE` after a restart of the whole cluster. It is applied once, and `docs/upgrade.md` has the step.
 

@@ -333,6 +333,7 @@ def create_release_data(cluster, record_count):
         f"player:{index}": os.urandom(random.choice((20, 20000))).hex()
         for index in range(record_count)
     }
+    cluster.has_run_other_release = True
     for node_id in cluster.founder_ids:
         spawn_release_node(cluster, node_id)
     assert wait_until(lambda: run_release_command(cluster, "status", "--check").returncode == 0, 30)

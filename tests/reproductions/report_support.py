@@ -25,7 +25,7 @@ sys.dont_write_bytecode = True
 PROJECT_DIRECTORY = Path(os.environ.get("PROJECT_DIRECTORY", ".")).resolve()
 BUILD_DIRECTORY = PROJECT_DIRECTORY / os.environ.get("BUILD_DIRECTORY", "build")
 BASE_PORT = int(os.environ.get("BASE_PORT", 13000))
-BINARY = BUILD_DIRECTORY / "bin/tandemkv"
+BINARY = CURRENT_BINARY = BUILD_DIRECTORY / "bin/tandemkv"
 DAY_SECONDS = 86400
 
 
@@ -110,6 +110,8 @@ def count_outcomes(outcomes):
 
 
 class FaultCluster:
+    has_run_other_release = False
+
     def __init__(
         self, node_count=5, shard_count=10, top_level_keys="", is_on_tmpfs=False, **settings
     ):
@@ -244,6 +246,7 @@ class FaultCluster:
         return self.runtime_root / f"runtime-{node_id}"
 
     def start_nodes(self, *node_ids, output=None):
+        self.has_run_other_release |= BINARY != CURRENT_BINARY
         for node_id in node_ids:
             self.nodes[node_id] = self.spawn_process(
                 node_id,
@@ -285,7 +288,20 @@ class FaultCluster:
         arguments = ["shard", "vouch", "--all", "--disk-is-current", "--former-machine-is-reset"]
         assert wait_until(lambda: self.run_command(*arguments).returncode == 0, 60)
 
-    def run_command(self, *arguments, process_name="command", timeout_seconds=60):
+    def add_cluster_id(self):
+        """The step of docs/upgrade.md for a configuration of release 0.1.0 or 0.2.0."""
+        if self.has_run_other_release and "cluster_id" not in self.config.read_text():
+            output = self.run_program("status", "--json").stdout
+            if output and int(cluster_id := json.loads(output)["cluster_id"], 16) > 1:
+                self.config.write_text(f'cluster_id = "{cluster_id}"\n{self.config.read_text()}')
+
+    def run_command(self, *arguments, **options):
+        result = self.run_program(*arguments, **options)
+        if BINARY == CURRENT_BINARY:
+            self.add_cluster_id()
+        return result
+
+    def run_program(self, *arguments, process_name="command", timeout_seconds=60):
         return subprocess.run(
             [BINARY, *map(str, arguments)],
             capture_output=True,

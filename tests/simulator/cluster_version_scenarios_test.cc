@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <ranges>
-
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -162,8 +160,8 @@ class AbsentMemberScenario : public ScenarioTest {
     for (SimulatedNode& node : cluster_->get_nodes()) {
       node.stop_process(Failure::ProcessCrash);
     }
-    for (SimulatedNode& node : cluster_->get_nodes() | std::views::drop(1)) {
-      node.start_process();
+    for (std::size_t index = 1; index < cluster_->get_nodes().size(); ++index) {
+      cluster_->get_nodes()[index].start_process();
     }
     wait_for_leader(first_shard);
     wait_for_leader(second_shard);

@@ -11,3 +11,5 @@ Found by a model-labelled tester in version 0.3.0.
 **Cost.** None.
 
 **Tests.** `test_founders_move_before_their_upgrade`, and `tests/reproductions/founder_moved_before_its_upgrade.py`.
+
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.
