@@ -7,7 +7,7 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 # A reproduction loads a whole cluster, so each gets five cores. The tests' ports suffice for six.
 REPRODUCTION_JOBS ?= $(shell echo $$(( $(JOBS) < 30 ? ($(JOBS) + 4) / 5 : 6 )))
 
-.PHONY: programs all test faults reproductions known-issues demo clients package clean configure
+.PHONY: programs all previous-release test faults reproductions known-issues demo clients package clean configure
 .NOTPARALLEL:
 
 programs: configure
@@ -16,7 +16,11 @@ programs: configure
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
-test: all
+# The upgrade test needs the previous release, which a checkout without the history cannot build.
+previous-release: configure
+	! git cat-file -e 3fa47af || JOBS=$(JOBS) scripts/build-release 3fa47af $(BUILD_DIRECTORY)/releases/3fa47af
+
+test: all previous-release
 	scripts/install-packages test clients
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --timeout 600 --output-on-failure
 

@@ -46,6 +46,9 @@ struct ManualWal final : Wal {
   [[nodiscard]] std::uint64_t count_bytes_from(WalPosition) const override { return 0; }
   void limit_spare_bytes(std::uint64_t) override {}
   void retain_segments(WalPosition) override {}
+  void renew_marker() override {}
+  SegmentNumber retire_segments() override { return {}; }
+  [[nodiscard]] bool has_retired_segments() const override { return false; }
   void read_slice(const WalBoundary&, std::size_t, std::function<void(const WalSlice&)>) override {}
 
   ByteBuffer buffer;

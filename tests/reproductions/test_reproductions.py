@@ -66,7 +66,11 @@ def run_script(script, arguments, base_port):
 
 
 @pytest.mark.parametrize("script, arguments", list_cases())
-def test_reproduction(script, arguments, base_port):
+def test_reproduction(script, arguments, base_port, request):
+    source = (SCRIPT_DIRECTORY / f"{script}.py").read_text()
+    missing_variables = set(re.findall(r"\w*RELEASE_DIRECTORY", source)) - os.environ.keys()
+    if missing_variables and not request.node.get_closest_marker("ci"):
+        pytest.skip(f"{script} needs {missing_variables}")
     exit_status = run_script(script, arguments, base_port)
     if exit_status == BUG_STATUS:
         raise BugReproducedError(f"{script} reproduced its bug")

@@ -21,6 +21,10 @@ RELEASE_DIRECTORY = BIN_DIRECTORY.parent / "releases" / PREVIOUS_RELEASE
 OLD_PROGRAM = RELEASE_DIRECTORY / "build/bin/tandemkv"
 NEW_PROGRAM = BIN_DIRECTORY / "tandemkv"
 
+pytestmark = pytest.mark.skipif(
+    subprocess.run(["git", "cat-file", "-e", PREVIOUS_RELEASE], cwd=SOURCE_DIRECTORY).returncode,
+    reason=f"the checkout's history lacks commit {PREVIOUS_RELEASE}")
+
 
 @pytest.fixture
 def cluster():
