@@ -52,6 +52,8 @@ with StorageCluster(1, 4) as cluster:
         )
     cluster.clear_runtime_directory(1)
     cluster.start_nodes(1)
+    cluster.vouch_for_disks()
+    cluster.require_command("clock", "confirm")
     cluster.require_health()
     time.sleep(5)
     cluster.stop_nodes(1)

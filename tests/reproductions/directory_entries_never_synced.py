@@ -111,5 +111,5 @@ def test_cluster_start(cluster):
             run_cluster_command("stop")
 
 
-with PowerCluster() as cluster:
+with PowerCluster(trust_disks_after_reboot=True) as cluster:
     (test_cluster_start if "--cluster-start" in sys.argv else test_killed_start)(cluster)

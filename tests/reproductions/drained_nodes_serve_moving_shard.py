@@ -23,7 +23,9 @@ from report_support import report_result
 
 REPLICA_COUNT = int(os.environ.get("REPLICA_COUNT", 1))
 
-with MembershipCluster(node_count=REPLICA_COUNT, shard_count=8) as cluster:
+# Without the setting, an old sole replica would wait for a vouch whatever the map says.
+with MembershipCluster(node_count=REPLICA_COUNT, shard_count=8,
+                       trust_disks_after_reboot=REPLICA_COUNT == 1) as cluster:
     founder_ids = cluster.founder_ids
     current_ids = [node_id + REPLICA_COUNT for node_id in founder_ids]
     added_id = 2 * REPLICA_COUNT + 1

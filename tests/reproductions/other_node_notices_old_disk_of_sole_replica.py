@@ -12,7 +12,8 @@ import time
 from membership_support import IS_CONTROL, MembershipCluster, copy_directory
 from report_support import report_result, wait_until
 
-with MembershipCluster(node_count=2, replica_count=1, shard_count=2) as cluster:
+with MembershipCluster(node_count=2, replica_count=1, shard_count=2,
+                       trust_disks_after_reboot=True) as cluster:
     cluster.start_cluster()
     cluster.write_coins(1)
     cluster.terminate_nodes(1)

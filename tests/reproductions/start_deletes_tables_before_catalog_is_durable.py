@@ -53,7 +53,7 @@ def list_tables(cluster):
     )
 
 
-with PowerCluster(checkpoint_interval="200ms") as cluster:
+with PowerCluster(checkpoint_interval="200ms", trust_disks_after_reboot=True) as cluster:
     cluster.start_cluster()
     node = cluster.nodes[1]
     if HAS_READ_ERROR:

@@ -15,7 +15,7 @@ import os
 import signal
 
 from power_support import IS_CONTROL, NEW_NAME_ONLY, POWER_OFF, PowerCluster, count_lost_records
-from report_support import Client, Request, TandemKVError, report_result, try_request
+from report_support import Client, Request, TandemKVError, report_result, try_request, wait_until
 
 values = {}
 
@@ -31,7 +31,7 @@ def write_records(cluster, record_count):
             values[key] = value
 
 
-with PowerCluster() as cluster:
+with PowerCluster(trust_disks_after_reboot=True) as cluster:
     cluster.start_cluster()
     cluster.set_rule(POWER_OFF, "fsync", "/wal")
     write_records(cluster, 300)
@@ -43,6 +43,8 @@ with PowerCluster() as cluster:
         ),
     )
     cluster.start_nodes(1)
+    assert cluster.wait_for_startup(1)
+    assert wait_until(lambda: cluster.run_command("clock", "confirm").returncode == 0, 20)
     cluster.require_health()
     write_records(cluster, 600)
     cluster.stop_nodes(1, signal_number=signal.SIGTERM)

@@ -30,7 +30,7 @@ def write_records(cluster, record_count):
                 values[key] = value
 
 
-with PowerCluster() as cluster:
+with PowerCluster(trust_disks_after_reboot=True) as cluster:
     cluster.set_disk_properties(refuses_direct_io=not IS_CONTROL)
     cluster.start_nodes(1)
     if not cluster.wait_for_startup(1) and not IS_CONTROL:
