@@ -198,13 +198,13 @@ std::string format_status(const ClusterStatus& status) {
         fmt::format("{:>8} requests/s {:>5.1f}% busy  shard {:<4} {}", key.requests_per_second,
                     static_cast<double>(key.busy_us_per_second) / 1e4, key.shard, key.key));
   }
-  std::string text = format_summary(status) + format_scrub_line(status);
+  std::string text =
+      format_summary(status) + format_scrub_line(status) + format_version_line(status);
   append_section(text, "Wrong cluster ids",
                  list_node_problems(status, &NodeStatus::identity_problem));
   append_section(text, "Wrong clocks", list_node_problems(status, &NodeStatus::clock_problem));
   append_section(text, "Unfit to lead", list_node_problems(status, &NodeStatus::fitness_problem));
   append_section(text, "Saturated nodes", list_node_problems(status, &NodeStatus::load_problem));
-  text += format_version_line(status);
   append_section(text, "Nodes down", down_nodes);
   append_section(text, "Unavailable shards", list_shard_problems(status, false));
   append_section(text, "Degraded shards", list_shard_problems(status, true));
