@@ -1,10 +1,13 @@
 """A TCP proxy on loopback that loses replies, delays requests and cuts connections."""
 
 import contextlib
+import copy
+import re
 import selectors
 import socket
 import struct
 import threading
+import time
 
 
 class CuttingProxy:
@@ -21,6 +24,7 @@ class CuttingProxy:
         self.abandoned_sockets = []
         self.reply_trigger = None
         self.dropped_count = 0
+        self.request_delay_seconds = 0  # Of each segment from a client.
         self.delay_trigger = None
         self.delayed_requests = {}  # By server socket.
         self.requested_cut = None
@@ -81,6 +85,8 @@ class CuttingProxy:
 
     def forward_segment(self, source, client):
         server = self.server_sockets[client]
+        if source is client and self.request_delay_seconds:
+            time.sleep(self.request_delay_seconds)
         with contextlib.suppress(OSError):
             if data := source.recv(1 << 16):
                 if source in self.muted_sockets:
@@ -106,3 +112,15 @@ class CuttingProxy:
                 self.abandoned_sockets.append(endpoint)
             else:
                 endpoint.close()
+
+
+@contextlib.contextmanager
+def proxy_first_node(cluster):
+    """Yields a proxy, and a copy of cluster whose clients reach the first node through it."""
+    config = cluster.config_path.read_text()
+    match = re.search(r'^address = "(127.0.0.1:(\d+))"', config, re.MULTILINE)
+    with CuttingProxy(int(match[2])) as proxy:
+        proxied_cluster = copy.copy(cluster)
+        proxied_cluster.config_path = cluster.directory / "proxy.toml"
+        proxied_cluster.config_path.write_text(config.replace(match[1], f"127.0.0.1:{proxy.port}"))
+        yield proxy, proxied_cluster

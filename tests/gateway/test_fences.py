@@ -1,14 +1,12 @@
 """No INDETERMINATE write takes effect after a flush, on any connection of any gateway."""
 
 import contextlib
-import copy
-import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cutting_proxy import CuttingProxy
+from cutting_proxy import proxy_first_node
 from gateway_process import start_gateway
 from resp_connection import RespConnection
 from stock_client import wait_until
@@ -22,12 +20,7 @@ def cluster(make_cluster):
 @contextlib.contextmanager
 def delay_write(cluster, key, write):
     """Gets INDETERMINATE from a gateway of its own. The node receives the write after the body."""
-    address = json.loads(cluster.run_client_command("status", "--json"))["nodes"][0]["address"]
-    with CuttingProxy(int(address.split(":")[1])) as proxy:
-        proxied_cluster = copy.copy(cluster)
-        proxied_cluster.config_path = cluster.directory / "proxy.toml"
-        proxied_cluster.config_path.write_text(
-            cluster.config_path.read_text().replace(address, f"127.0.0.1:{proxy.port}"))
+    with proxy_first_node(cluster) as (proxy, proxied_cluster):
         with (start_gateway(proxied_cluster, "--timeout-ms", "500") as gateway,
               RespConnection(gateway.port) as writer):
             # The gateway learns the stored settings and the commit indexes, so only a later fence

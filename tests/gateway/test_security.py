@@ -1,4 +1,3 @@
-import itertools
 import signal
 import socket
 import ssl
@@ -6,6 +5,7 @@ import subprocess
 
 import pytest
 
+from cutting_proxy import proxy_first_node
 from gateway_process import start_gateway
 from resp_connection import RespConnection, encode_command
 from stock_client import wait_until
@@ -57,21 +57,22 @@ def test_commands_before_a_tls_close_notify_are_answered(make_cluster):
 
 
 def test_slow_block_of_a_reader_defers_no_cancellation(make_cluster):
-    """T10. The block takes many lock timeouts, so it would succeed only with a deferral."""
-    cluster = make_cluster("--nodes", "1", "--shards", "8", "--tls",
+    """T10. A block on more than 16 shards has a decider, whose part follows the prepares by the
+    proxy's delay. That is 20 lock timeouts, so the block succeeds only with a deferral."""
+    cluster = make_cluster("--nodes", "1", "--shards", "24", "--tls",
                            "--set", "settings.lock_timeout=10ms")
     client, reader = (cluster.directory / "credentials" / name for name in ("client", "reader"))
-    keys = [f"guild:{index}" for index in range(16)]
-    with start_gateway(cluster) as gateway:
-        with RespConnection(gateway.port, make_tls_context(client, client)) as connection:
-            for key, first in itertools.product(keys, range(0, 10000, 1000)):
-                words = (word for index in range(first, first + 1000) for word in (index, 1))
-                assert connection.run_command(["HSET", key, *words]) == 1000
-    block = ["MULTI", *(f"HLEN {key}" for key in keys * 20), "EXEC"]
-    with (start_gateway(cluster, "--timeout-ms", "4000") as gateway,
-          RespConnection(gateway.port, make_tls_context(reader, reader)) as connection):
+    keys = [f"guild:{index}" for index in range(200)]
+    block = ["MULTI", *(f"HLEN {key}" for key in keys), "EXEC"]
+    with (proxy_first_node(cluster) as (proxy, proxied_cluster),
+          start_gateway(proxied_cluster, "--timeout-ms", "3000") as gateway,
+          RespConnection(gateway.port, make_tls_context(client, client)) as client_connection,
+          RespConnection(gateway.port, make_tls_context(reader, reader)) as reader_connection):
+        wait_until(lambda: reader_connection.run_pipeline(*block)[-1] == [0] * len(keys))
+        proxy.request_delay_seconds = 0.2
+        wait_until(lambda: client_connection.run_pipeline(*block)[-1] == [0] * len(keys))
         # A stall of the node can delay the cancellation until one block has succeeded.
-        wait_until(lambda: str(connection.run_pipeline(*block)[-1]).startswith("TRYAGAIN"))
+        wait_until(lambda: str(reader_connection.run_pipeline(*block)[-1]).startswith("TRYAGAIN"))
 
 
 def test_reconnection_with_a_renewed_certificate_waits_for_an_indeterminate_write(make_cluster,
