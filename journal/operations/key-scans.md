@@ -15,7 +15,7 @@ a failover, and their own writes. The store has its keys in order but lacks rece
 | Keep an ordered index of the unstored records only while a shard is scanned | Chosen. It is built in slices, and costs other requests one branch. The first page waits for the build, which was not timed |
 | A cursor of 64 bits, as in Redis | Impossible without state, since the store is ordered by key and not by hash. The cursor holds the last key, and the gateway maps numbers to cursors |
 
-The scan has no rules of its own for locks, fast entries or deadlines: its uncertain candidates become an ordinary read ([K2](../../docs/protocol.md#key-scans)).
+The scan has no rules of its own for locks, fast entries or deadlines: its uncertain candidates become an ordinary read ([K2](../../docs/rules/data.md#key-scans)).
 
 ## A wrong guess
 

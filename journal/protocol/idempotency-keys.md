@@ -12,7 +12,7 @@ seller has the item" before it reaches the receipt.
 ## Design
 
 A key's record depends on the key alone, and its shard decides the request (I1 to I4 in
-[protocol.md](../../docs/protocol.md#idempotency-keys)). The latter [collapsed on hot records](hot-items.md).
+[protocol.md](../../docs/rules/transactions.md#idempotency-keys)). The latter [collapsed on hot records](hot-items.md).
 
 | Option | Verdict |
 |---|---|

@@ -15,7 +15,7 @@ That cache has one use. A follower that has every record is a leader that needs 
 |---|---|
 | Every follower caches | The previous design, and "5" below |
 | Only the leader caches | "1" below. It misses the 200 ms for a failover at a ninth of the peak rate |
-| The preferred leader and its successor cache, and the others copy effects to a buffer | Chosen ([A1 to A3](../../docs/protocol.md#deferred-effects)). "2" below |
+| The preferred leader and its successor cache, and the others copy effects to a buffer | Chosen ([A1 to A3](../../docs/rules/data.md#deferred-effects)). "2" below |
 | The successor is whoever is next among the live nodes | Not built. Each failure would make the survivors fill 160 caches just when they have the least time. The placement alone also tells a recovery which shards to defer |
 | A candidate writes its buffer to the store instead of applying it | Not built. Every such election would wait for a store write. Now only one that meets a checkpoint does |
 | An index of the buffer by key, applied on each record's first use | Not built. It would shorten only the elections that no successor wins |

@@ -1,6 +1,6 @@
 """During a conflict of replicas, a backup takes one replica and its copy for two that agree.
 
-Promise (docs/protocol.md, D4 and D5): a backup does not rest on one replica, and a shard whose
+Promise (docs/rules, D4 and D5): a backup does not rest on one replica, and a shard whose
 replicas differ without a majority refuses the records that may differ.
 
 Steps, with 3 nodes and 1 shard:

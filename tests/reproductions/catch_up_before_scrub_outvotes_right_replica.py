@@ -1,6 +1,6 @@
 """A replica that catches up from the log of a wrong leader before any scrub outvotes the right one.
 
-Promise (docs/protocol.md, D4): copies of one defective replica do not outvote the intact ones.
+Promise (docs/rules, D4): copies of one defective replica do not outvote the intact ones.
 
 Steps, with 3 nodes, 1 shard and a short scrub_interval:
 1. Stop node 3. Write a balance, of which node 1 changes one digit, as a memory error would.

@@ -1,6 +1,6 @@
 """A replica that catches up from the log of a wrong leader ends a conflict with the wrong version.
 
-Promise (docs/protocol.md, D4): copies of one defective replica do not outvote the intact ones.
+Promise (docs/rules, D4): copies of one defective replica do not outvote the intact ones.
 docs/operations.md: while `status` shows `replicas differ`, start any replica that is down.
 
 Steps, with 3 nodes, 1 shard and a short scrub_interval:

@@ -1,5 +1,5 @@
 """A replica with a corrupt block is rebuilt while service goes on, and a minority of dead nodes
-fails no request. docs/protocol.md: the log does not depend on the cells, "so every condition counts
+fails no request. docs/rules: the log does not depend on the cells, "so every condition counts
 in quorums".
 
 The leader sends a damaged follower a snapshot instead of entries, also when no majority exists

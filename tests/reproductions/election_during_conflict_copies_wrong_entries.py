@@ -1,6 +1,6 @@
 """During a conflict, a candidate takes the wrong entries from a voter, and then serves them.
 
-Promise (docs/protocol.md, D4): copies of one defective replica do not outvote the intact ones.
+Promise (docs/rules, D4): copies of one defective replica do not outvote the intact ones.
 
 Steps, with 3 nodes, 1 shard and a short scrub_interval:
 1. Let node 2 lead. Stop node 3. Write a balance, of which node 1 changes one digit, as a memory

@@ -1,7 +1,7 @@
 """A leader that a scrub has outvoted serves the disputed record until it receives its own verdict.
 
 Promise (docs/guarantees.md, Limits): a leader answers from silently changed data only until a scrub
-has found it. docs/protocol.md, D1 and D4: the records that differ are refused.
+has found it. docs/rules, D1 and D4: the records that differ are refused.
 
 Steps, with 3 nodes, 1 shard and a short scrub_interval:
 1. Write a balance, of which node 1 changes one digit, as a memory error would.

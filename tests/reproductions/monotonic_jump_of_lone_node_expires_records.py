@@ -2,7 +2,7 @@
 quorum alone.
 
 Promises (docs/guarantees.md): a cluster of one node ignores clock jumps of more than 250 ms, and no
-minority of wrong clocks makes a record expire before its deadline. docs/protocol.md, X2: no node's
+minority of wrong clocks makes a record expire before its deadline. docs/rules, X2: no node's
 monotonic clock can raise the lower bound.
 
 Steps, with replica_count = 1 on one node (--nodes 3: on three, of which the other two are paused

@@ -1,6 +1,6 @@
 """A move waits for the periodic scrub of another shard, which runs at scrub_bytes_per_second.
 
-Promise (docs/protocol.md, D4): the scrub on which a move waits runs at snapshot_bytes_per_second.
+Promise (docs/rules, D4): the scrub on which a move waits runs at snapshot_bytes_per_second.
 
 Steps, with 6 nodes, replica_count = 3, and 18 shards of 5 MB:
 1. Wait until the leaders have begun periodic scrubs. The low rate stands for large shards.

@@ -1,6 +1,6 @@
 """A replica that a repair has added during a conflict leads without it, and serves a wrong value.
 
-Promise (docs/protocol.md, D4): without a majority version, a shard refuses the records that may
+Promise (docs/rules, D4): without a majority version, a shard refuses the records that may
 differ, and the operator chooses the version with `shard rebuild`.
 
 Steps, with 4 nodes, 1 shard on nodes 1 to 3, and a short repair_delay:

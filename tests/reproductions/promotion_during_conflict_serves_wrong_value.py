@@ -1,6 +1,6 @@
 """A learner is promoted during a conflict before a scrub has told it, and serves a wrong value.
 
-Promise (docs/protocol.md, D4): without a majority version, a shard refuses the records that may
+Promise (docs/rules, D4): without a majority version, a shard refuses the records that may
 differ, and the operator chooses the version with `shard rebuild`.
 
 Steps, with 4 nodes, 1 shard of 30 MB on nodes 1 to 3, and a short repair_delay:

@@ -1,4 +1,4 @@
-"""A write to one shard must not be starved by read-only transactions (docs/protocol.md T3).
+"""A write to one shard must not be starved by read-only transactions (docs/rules T3).
 
 Steps: no fault, default settings. 2 processes with 128 sessions each read, in a closed loop, a
 player's coins and the price of one auction, which is on another shard, in one strong request.

@@ -1,6 +1,6 @@
 """The automatic repair replaces one of two versions in conflict by the other, which may be wrong.
 
-Promise (docs/protocol.md, D4): without a majority version, a shard refuses the records that may
+Promise (docs/rules, D4): without a majority version, a shard refuses the records that may
 differ, and the operator chooses the version with `shard rebuild`.
 
 Steps, with 4 nodes, 1 shard on nodes 1 to 3, and a short repair_delay:

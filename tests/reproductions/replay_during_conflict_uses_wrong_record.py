@@ -1,6 +1,6 @@
 """A failover replays a write on a record that a scrub has found to differ.
 
-Promise (docs/protocol.md, D4): without a majority version, a leader refuses the records that may
+Promise (docs/rules, D4): without a majority version, a leader refuses the records that may
 differ. docs/guarantees.md: a leader answers from silently changed data only until a scrub finds it.
 
 Steps, with 3 nodes and 1 shard:

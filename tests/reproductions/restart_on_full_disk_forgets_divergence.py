@@ -1,7 +1,7 @@
 """A replica that a scrub has outvoted forgets that if its node restarts before it is stored.
 
 Promise (docs/guarantees.md, Limits): a leader answers from silently changed data only until a scrub
-has found it. docs/protocol.md, Damaged cells: the condition is stored.
+has found it. docs/rules, Damaged cells: the condition is stored.
 
 Steps, with 3 nodes, 1 shard, a short scrub_interval, and scrubs that take several seconds:
 1. Write a balance, of which node 1 changes one digit, as a memory error would. Let node 1 lead.

@@ -1,6 +1,6 @@
 """A replica that has missed a conflict accepts a write, which a failover replays on a wrong record.
 
-Promise (docs/protocol.md, D4): without a majority version, leaders and witnesses refuse the records
+Promise (docs/rules, D4): without a majority version, leaders and witnesses refuse the records
 that may differ. docs/guarantees.md: a leader answers from changed data only until a scrub finds it.
 
 Steps, with 3 nodes, 1 shard, a short scrub_interval, and scrubs that take several seconds:

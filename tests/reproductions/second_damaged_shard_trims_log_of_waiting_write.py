@@ -1,6 +1,6 @@
 """The writes of a second damaged shard trim the log that a waiting write depends on.
 
-Promise (docs/protocol.md, D7): while an intact voter is absent, a shard with writes that wait for a
+Promise (docs/rules, D7): while an intact voter is absent, a shard with writes that wait for a
 readable copy keeps the log that this voter needs.
 Steps, with 3 nodes, 2 shards that node 1 leads, and small limits on the retained log and WAL:
 1. Invert one byte of records of both shards on the disks of nodes 2 and 3.

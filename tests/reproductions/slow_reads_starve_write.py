@@ -1,6 +1,6 @@
 """Overlapping slow reads of several shards starve the writes to a small record.
 
-Promise (docs/protocol.md, T3): a request that waits for a lock has precedence over later prepares,
+Promise (docs/rules, T3): a request that waits for a lock has precedence over later prepares,
 so that overlapping locks do not starve it.
 
 Steps: default settings and no fault. For 30 s, 100 sessions repeat a strong read that counts the

@@ -1,6 +1,6 @@
 """Overlapping slow transactions starve the writes to a small record that they only read.
 
-Promise (docs/protocol.md, T3): a request that waits for a lock has precedence over later prepares,
+Promise (docs/rules, T3): a request that waits for a lock has precedence over later prepares,
 so that overlapping locks do not starve it.
 
 Steps: those of slow_reads_starve_write.py, but each read also writes a record of its own session.

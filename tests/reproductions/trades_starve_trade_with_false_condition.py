@@ -1,7 +1,7 @@
 """Trades on other fields starve a trade whose second condition is false, which gets `conflict`.
 
 Promise (docs/client-api.md): a false condition gives `ConditionFailed`, and after a conflict a
-transaction queues for its locks (docs/protocol.md, T7).
+transaction queues for its locks (docs/rules, T7).
 Steps: no fault. 24 sessions trade between random pairs of 4 records on different shards, each with
 a field of its own. Meanwhile 6 sessions try trades in which the seller lacks the item.
 Expected: each of the latter fails with `ConditionFailed`, as in release 0.3.0.

@@ -1,4 +1,4 @@
-"""Reads of a hot item must be answered while it is bid on (docs/protocol.md T3).
+"""Reads of a hot item must be answered while it is bid on (docs/rules T3).
 
 Steps: no fault, default settings. 64 sessions bid on one auction in a closed loop. Each bid has an
 idempotency key without the auction's {tag}, so it is a transaction that locks the auction's price.

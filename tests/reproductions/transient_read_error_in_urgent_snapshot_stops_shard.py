@@ -1,6 +1,6 @@
 """One transient read error stops a shard for good while its quorum needs a snapshot.
 
-Promise (docs/protocol.md, D3): an unreadable replica that can read all of its cells recovers.
+Promise (docs/rules, D3): an unreadable replica that can read all of its cells recovers.
 docs/operations.md, Damaged data: readable records are served.
 
 Steps, with 3 nodes, 1 shard, and little retained log:

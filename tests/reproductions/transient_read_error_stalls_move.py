@@ -1,6 +1,6 @@
 """A transient read error during the move of a sole replica stalls it until the periodic scrub.
 
-Promise (docs/protocol.md, D3): an unreadable replica that can read all of its cells recovers.
+Promise (docs/rules, D3): an unreadable replica that can read all of its cells recovers.
 Without a move, a scrub establishes that within seconds.
 
 Steps, with 2 nodes, 1 shard on node 1, and replica_count = 1:

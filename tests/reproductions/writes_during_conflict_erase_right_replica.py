@@ -1,6 +1,6 @@
 """Writes during a conflict of replicas let the wrong leader overwrite the only right replica.
 
-Promise (docs/protocol.md, D4): without a majority version, a shard refuses the records that may
+Promise (docs/rules, D4): without a majority version, a shard refuses the records that may
 differ, and the operator chooses the version with `shard rebuild`.
 
 Steps, with 3 nodes, 1 shard that node 1 leads, and little retained WAL:
