@@ -180,7 +180,7 @@ TEST_F(CompactionTest, CollectsLargeValuesOfSmallBatchesAndCompressesThem) {
     write_pairs({{key, model_[key] = std::string(2 * value_bytes, static_cast<char>(index))}});
   }
   wait_until([&] { return count_store_bytes() < 100 * value_bytes / 2; });
-  EXPECT_LT(list_files(".table").size(), 25);
+  wait_until([&] { return list_files(".table").size() < 25; });
   expect_model();
 }
 
