@@ -24,14 +24,16 @@ static void handle_readiness(uv_poll_t* poll, int status, int events) {
   }
   napi_env environment = channel->environment;
   napi_handle_scope scope;
-  napi_value batch, callback, receiver, exception;
+  napi_value batch = NULL, callback = NULL, receiver = NULL, exception = NULL;
+  bool has_exception = false;
   napi_open_handle_scope(environment, &scope);
   napi_create_buffer_copy(environment, size, data, NULL, &batch);
   napi_get_reference_value(environment, channel->callback, &callback);
   napi_get_global(environment, &receiver);
-  if (napi_make_callback(environment, channel->context, receiver, callback, 1, &batch, NULL) !=
-          napi_ok &&
-      napi_get_and_clear_last_exception(environment, &exception) == napi_ok) {
+  napi_make_callback(environment, channel->context, receiver, callback, 1, &batch, NULL);
+  napi_is_exception_pending(environment, &has_exception);
+  if (has_exception) {
+    napi_get_and_clear_last_exception(environment, &exception);
     napi_fatal_exception(environment, exception);
   }
   napi_close_handle_scope(environment, scope);

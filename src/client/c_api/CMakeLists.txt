@@ -10,8 +10,9 @@ set_target_properties(tandemkv_c PROPERTIES OUTPUT_NAME tandemkv SOVERSION 0)
 
 # The packages of other languages carry the library, so it needs only the C runtime and OpenSSL. The
 # archives precede the shared libraries that the other targets name, which the link then drops.
-# bundled_libraries.cc is written for the releases of Debian 12.
-if(absl_VERSION VERSION_EQUAL 20220623 AND fmt_VERSION_MAJOR EQUAL 9 AND NOT TANDEMKV_SANITIZERS)
+# bundled_libraries.cc is written for a release build with the libraries of Debian 12.
+if(absl_VERSION VERSION_EQUAL 20220623 AND fmt_VERSION_MAJOR EQUAL 9
+   AND CMAKE_BUILD_TYPE STREQUAL Release AND NOT TANDEMKV_SANITIZERS)
   target_sources(tandemkv_c PRIVATE bundled_libraries.cc)
   set_source_files_properties(bundled_libraries.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   set(project_archives client_runtime client cluster_discovery cluster net wire runtime common)
