@@ -66,6 +66,13 @@ def is_expected_response(response, step):
                     for name in RESPONSE_MEMBERS if name in step))
 
 
+def wait_until_stopped(process_id):
+    """The other threads of a process run on until one has handled SIGSTOP."""
+    while not all("T (stopped)" in path.read_text()
+                  for path in Path(f"/proc/{process_id}/task").glob("*/status")):
+        time.sleep(0.001)
+
+
 class CaseRun:
     def __init__(self, driver, cluster):
         self.driver = driver
@@ -110,9 +117,12 @@ class CaseRun:
             self.cluster.signal_nodes(signal.SIGKILL)
         if fault in ("start", "restart"):
             self.cluster.start_nodes()
-        if fault in ("pause", "resume"):
-            self.cluster.signal_nodes(signal.SIGSTOP if fault == "pause" else signal.SIGCONT,
-                                      node_id)
+        if fault == "pause":
+            self.cluster.signal_nodes(signal.SIGSTOP, node_id)
+            for pid_path in self.cluster.directory.glob(f"node-{node_id}/pid"):
+                wait_until_stopped(int(pid_path.read_text()))
+        if fault == "resume":
+            self.cluster.signal_nodes(signal.SIGCONT)
 
     def run_action(self, step):
         run_command = self.driver.run_command
