@@ -98,6 +98,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [client-batching](clients/client-batching.md): The client's CPU time, and batching by load
 - [address-discovery](clients/address-discovery.md): Clients that have only addresses
 - [session-interruptions](clients/session-interruptions.md): Requests that are queued behind a lost write
+- [language-bindings](clients/language-bindings.md): A batch interface for C#, Go, Java and Node, and when a future delivers an interruption
 - [gateway-data-mapping](clients/gateway-data-mapping.md): Redis types on records
 - [gateway-pipelines](clients/gateway-pipelines.md): Merging the commands of a pipeline
 - [gateway-reconnects](clients/gateway-reconnects.md): Silent reconnects of Redis clients

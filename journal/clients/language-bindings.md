@@ -1,0 +1,79 @@
+# Clients for C#, Go, Java and Node
+
+## Problem
+
+A model-labelled trial of a game backend named the lack of these clients as the first obstacle. The gateway has no causal path, and cost about five times the server CPU.
+Python, the only binding, had needed about a dozen fixes in [bugs/clients/](../bugs/clients/): lifetimes of native pointers, dropped reports, the order of cancelled calls, and the exit. Four more bindings of the same C API would each repeat them.
+
+## The interface
+
+| Option | Why not, or why |
+|---|---|
+| The protocol in each language | Five implementations of sessions, transactions and witnesses |
+| The existing C API | About 30 functions and 14 structure layouts per binding, most of them by hand in JNI and Node-API. Its pointers must outlive every thread's use, which caused Python's crashes. Open and close block |
+| **Encoded commands and events** (`batch.h`) | Five functions. Every object is a number, so a late use is an error and not a crash. Every number has 8 bytes, so a codec has three primitives |
+
+What Python does in its own code is in the library here:
+
+- A thread of the library opens and closes the client, so no binding needs an executor.
+- Reports leave the library one at a time, and stay there until the binding says that the callback has ended. The library prints one whose callback threw, blocked the close for 2 s, or never ran before the exit.
+- Notifications stay in the C API's bounded queue until the binding asks, so a slow reader gets a gap, as in C.
+- Scores and ranges are encoded there. An option is present or absent, and never "0 means the default": a limit of 0 in `remove_range` must not remove everything.
+
+The constants and the 45 builder functions are generated, the latter from one table.
+Submissions go through one buffer, which the first thread to find it idle passes on for all. That keeps the order of a session, and of an acknowledgement after its requests. Node submits once per turn of its event loop.
+Go and Node poll the eventfd in their own schedulers. C# and Java have a thread that blocks in the library.
+
+## When an interruption is delivered
+
+[Requests behind an interruption](session-interruptions.md) fail until the program has its reply. A future cannot say whether anyone has looked at it.
+
+| Option | Result |
+|---|---|
+| At the reply's arrival | `a = submit(step); b = submit(reward)` runs the reward if the step fails between the two calls. As a mutation of Go, it fails two cases of the suite, and the history test |
+| An explicit `Resume()` | Always safe, but a program that catches the error and retries stays stuck after its first failover |
+| Hooks in a subclass of `Task` or `CompletableFuture` | `WhenAll`, `allOf` and `thenCompose` bypass them, which also leaves the session stuck |
+| **When a wait ends with the error** | `Submit` and the wait are separate, and `Execute` is both. The first such error reports the interruption, whichever request it belongs to, so a cancelled or missing wait hides none |
+
+Two `Execute` calls without a wait between them are like two C++ requests with callbacks: the first can be delivered before the second is made. The docs therefore say to use `Submit` for dependent requests.
+C# delivers on the caller's synchronization context, against the convention for libraries. With `ConfigureAwait(false)`, a game loop's requests ran for the rest of the frame before it saw the failure; `Checks.cs` fails with that mutation.
+Java's future is claimed atomically by either the reply or the cancellation. A call that is cancelled in advance is still submitted, since dropping it while later ones apply was Python's bug.
+
+## Static linking
+
+`libtandemkv.so` needed 22 shared libraries, and now needs libc, libm, libssl and libcrypto. A package has 1.4 MB.
+
+- Debian has no archive of fmt, spdlog or toml++. Their headers hold the implementation, so one file instantiates it.
+- **Failed:** linking all of Abseil's archives. Four use local-exec TLS, which a shared library cannot. The library needs only the hash table's, for four small symbols, which it now defines.
+- The archive of xxHash lacks the dispatching function, so the library hashes with SSE2. That was not timed.
+- All this depends on Debian 12's releases, so other builds link as before. A test reads the library's dependencies; it caught xxHash within the hour, when the client began to checksum requests.
+
+## What failed on the way
+
+- Mono's compiler refers to `mscorlib`, whose facade in .NET lacks `IAsyncEnumerable` and `ValueTask`. Debian has no reference assembly of .NET Standard 2.1. `Retarget.cs` rewrites the references, and one assembly then passes on Mono 6.8 and .NET 10.
+- Mono hung at the exit while the event thread was blocked in the library. The wait now has a timeout.
+- Java rounded a time to live of -1 ms to 0, which deleted the record. All four now round away from zero.
+- The library assumed that a failed import uses up a session id. Another change ended that, and the suite found the abort.
+- The first history omitted the outcomes of abandoned calls. The checker then reported two violations, and had no exact observation. The likely cause, not confirmed from that history, is that it took a follower of an unrecorded interruption for a new one. The recorder now fetches those outcomes after the next wait.
+
+## Provisional timing
+
+`time_clients.py`, with one node on tmpfs, on four cores of a 32-core VM whose load average was 27 to 45 from other builds and tests. The same client varied by up to three times between runs, so only the ratios mean anything, and roughly.
+The mix is 95% causal writes and reads of 100 bytes, and 5% strong increments with an idempotency key. Each cell is the median of three runs of 1.5 s. Series A gave the clients two cores; B gave them three, one shared with the node.
+
+| | C++ or C | .NET 10 | Mono | Go | Java | Node |
+|---|---|---|---|---|---|---|
+| 1,000 sessions, thousands/s, A | 640 | 343 | 104 | 205 | 450 | 206 |
+| The same, B | 239 | 189 | 72 | 96 | 192 | 114 |
+| Share of C++, A and B | | 0.54, 0.79 | **0.16, 0.30** | **0.32, 0.40** | 0.70, 0.80 | 0.32, 0.48 |
+| One session, median µs, A | 46 | 100 | 195 | 172 | 201 | 94 |
+| The same, B | 146 | 123 | 216 | 158 | 177 | 183 |
+| The same, median of five runs of 0.5 s | 48 | 106 | 146 | 127 | 105 | 96 |
+| 1 MB, 4 sessions, requests/s, A | 1,425 | 871 | 502 | 964 | 1,344 | 1,326 |
+| Resident MiB after 1, 5 and 10 minutes of load | | 66, 68, 70 | 62, 54, 62 | 22, 19, 22 | 1,281, 1,283, 1,283 | 98, 115, 106 |
+
+The targets were half of the C++ rate (a quarter for Node), and a latency within 50 µs of C's. **Go and Mono miss the rate.** Node's 0.24 in one further series was just below its target.
+In the steadiest series the latencies were 48 to 98 µs above C's, so only Node met that target. The Java figure for memory is with the JVM's default heap sizes.
+
+Go's profile is flat: 42 to 47% in Go, mostly its scheduler and collector, a quarter in the library and a sixth to a quarter in the kernel. `GOGC=800` gave 312,000/s against 186,000/s, probably because the driver has 1,000 stacks to scan and a heap of only a few MB.
+Yielding before a submission, to form larger batches, gave +4%, +2% and +20% in three series, all within the noise, and was not kept.
