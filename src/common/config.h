@@ -40,7 +40,8 @@ struct Settings {
   Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
   bool confirm_epochs_ahead = true;
   // V7. Saves the operator's vouch after a reboot. Off, since an old copy of a disk would then lose
-  // writes silently. Turn it on where no disk is ever restored (journal/protocol/old-disks.md).
+  // writes silently. Turn it on where no disk is ever restored. See
+  // journal/bugs/identity/sole-replica-loses-wal-end.md.
   bool trust_disks_after_reboot = false;
   std::size_t min_link_window_bytes = 4 * kibibyte;    // B5. Only the simulator varies it.
   std::size_t retained_log_bytes = memory_bytes / 16;  // Committed entries kept for slow followers.

@@ -91,7 +91,7 @@ std::string explain_outage(const ReplicaReport& newest, const ShardStatus& statu
     reason = fmt::format("no majority, with {} of {} voters up", up_count, voters.size());
   } else if (voters.size() == 1 && !status.vouchable_nodes.empty()) {
     reason =
-        "its only replica cannot tell whether its disk is an old copy; if it is none, run "
+        "its only replica cannot tell whether its disk is an old copy; if it is current, run "
         "`tandemkv shard vouch --all --disk-is-current`";
   } else if (!quorum.has_quorum(voters.size())) {
     reason = fmt::format("too few disks are known to be current; start the other voters{}",
