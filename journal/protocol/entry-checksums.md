@@ -48,6 +48,7 @@ An error in the request that a leader executes, in its cells, or in a pending en
 and 9 found one in their WAL.
 
 The scripts for conflicts between replicas changed received bytes, which now causes no divergence. They change a cell instead (`value_fault_shim.c`). Two that needed a wrong entry to spread are deleted.
+Their bugs keep the tests `DamageScenario.ReplicaThatCatchesUpDuringConflictOutvotesNoOther`, `ConflictScenario.KeepsVersionWhoseReplicaHasHadReadError` and `.DisputedCopyIsNoReasonToReplaceTheOtherVersion`.
+With a snapshot as the wrong copy, all three variants of those scripts still pass on real programs.
 
-`BackpressureScenario.SlowsOnlyTheWriterThatOutrunsAMajorityOfStores` failed with the longer entries: it required more than 10 writes in each second, and got 10. Its third second has either 9 to 11 writes or 14 to 16, by the phase of the store's batches.
-It failed for 5 of 12 seeds with checksums, and for 5 of 12 without. It now requires more than 24 writes in every two seconds, where 22 sufficed before, and more than 5 in each.
+The longer entries made a [backpressure scenario](../bugs/testing/backpressure-bound-depends-on-seed.md) fail, whose bound was wrong.

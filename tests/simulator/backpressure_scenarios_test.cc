@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <utility>
+#include <numeric>
 
 #include "tests/simulator/scenario_fixture.h"
 
@@ -45,6 +45,7 @@ class BackpressureScenario : public ScenarioTest {
                                       std::to_string(import_count_) + std::string(value_bytes, 'x'))
                            .set_timeout(30s));
         ++import_count_;
+        import_interval_ = {};
       }
       if (!player_write_ || player_write_->has_value()) {
         ASSERT_TRUE(!player_write_ || (*player_write_)->is_ok());
@@ -54,24 +55,29 @@ class BackpressureScenario : public ScenarioTest {
       }
       run_for(step);
       max_player_delay_ = std::max(max_player_delay_, player_delay_ += step);
+      max_import_interval_ = std::max(max_import_interval_, import_interval_ += step);
     }
   }
 
-  // Expects that the importer advances in every second, by far fewer than the 200 writes it offers.
-  // Its rate follows the store's batches of 16 writes, so the phase of those batches decides about
-  // one second, and the lower bound of the rate applies to every two.
+  // Expects that the importer never stalls, and advances at the store's rate of about 26 writes per
+  // second, of the 200 that it offers. The rate dips once, at the end of a checkpoint, where the
+  // store spends three batches on its metadata and frees no memory.
   void expect_only_importer_to_slow_down() {
-    run_writers(3s);
-    std::size_t previous_count = import_count_;
-    run_writers(1s);
-    for (int second = 0; second < 6; ++second) {
+    run_writers(4s);
+    max_import_interval_ = {};
+    std::array<std::size_t, 6> counts{};
+    for (std::size_t& count : counts) {
       const std::size_t old_count = import_count_;
       run_writers(1s);
-      EXPECT_GT(import_count_ - old_count, 5) << "second=" << second;
-      EXPECT_GT(import_count_ - std::exchange(previous_count, old_count), 24)
-          << "second=" << second;
-      EXPECT_LT(import_count_ - old_count, 100) << "second=" << second;
+      count = import_count_ - old_count;
     }
+    SCOPED_TRACE(fmt::format("counts={}", fmt::join(counts, ",")));
+    std::ranges::sort(counts);
+    EXPECT_GT(counts[0], 5);
+    EXPECT_GT(counts[1], 15);
+    EXPECT_LT(counts.back(), 50);
+    EXPECT_GT(std::reduce(counts.begin(), counts.end()), 120);
+    EXPECT_LE(max_import_interval_, 300ms);
     EXPECT_LE(max_player_delay_, 30ms);
   }
 
@@ -79,6 +85,8 @@ class BackpressureScenario : public ScenarioTest {
   TestSession player_;
   std::array<PendingReply, 16> imports_;
   std::size_t import_count_ = 0;
+  Duration import_interval_{};  // Since the importer's last submission.
+  Duration max_import_interval_{};
   PendingReply player_write_;
   Duration player_delay_{};
   Duration max_player_delay_{};
