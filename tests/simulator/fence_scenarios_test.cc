@@ -283,6 +283,32 @@ TEST_F(FenceScenario, RefusesDelayedFirstWriteOfClientThatKnowsNoIndex) {
   EXPECT_EQ(read_value("owner"), "absent");
 }
 
+// The index of the first term is that of a longer log, as before a copy of the disks is put back.
+TEST_F(FenceScenario, RefusesDelayedWriteOfClientThatKnewHigherIndexInEarlierTerm) {
+  options_.settings.leader_return_delay = 1h;
+  start_writer(/*use_witnesses=*/false);
+  constexpr LogIndex high_index = 1'000'000;
+  rewrite_messages<ClientReply>([](ClientReply& reply) {
+    reply.commit_index = high_index;
+    return true;
+  });
+  const auto high_bound_count = count_messages<ClientRequest>(
+      [](const Envelope&, const auto& request) { return request.fence_bound > high_index; });
+  for (const char* value : {"first", "second"}) {
+    ASSERT_TRUE(execute_request(writer_, make_set(Strong, "other", value)).is_ok());
+  }
+  ASSERT_GT(*high_bound_count, 0);
+  get_network().end_faults();
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  ASSERT_TRUE(execute_request(writer_, make_get(Strong, "owner")).is_ok());
+  delay_writer();
+  submit_indeterminate_write(make_claim("late"));
+  execute_fence();
+  deliver_delayed_write();
+
+  EXPECT_EQ(read_value("owner"), "absent");
+}
+
 TEST_F(FenceScenario, DoesNotAffectNativeClient) {
   start_writer();
   const TestSession session = open_session();
