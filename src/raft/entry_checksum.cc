@@ -10,13 +10,8 @@ namespace tandemkv {
 
 EntryHeader make_entry_header(ShardId shard, Position position, std::uint8_t kind,
                               std::string_view body) {
-  // The multiplier is odd, so a change of any one of the four values changes the seed.
-  constexpr std::uint64_t multiplier = 0x9E37'79B9'7F4A'7C15;
-  std::uint64_t seed = to_integer(shard);
-  for (const std::uint64_t value :
-       {std::uint64_t{to_integer(position.term)}, position.index, std::uint64_t{kind}}) {
-    seed = seed * multiplier + value;
-  }
+  const std::uint64_t seed =
+      extend_seed(to_integer(shard), {to_integer(position.term), position.index, kind});
   const auto checksum = static_cast<std::uint32_t>(compute_checksum(body, seed));
   EntryHeader header{static_cast<char>(kind | entry_checksum_flag)};
   std::memcpy(&header[1], &checksum, entry_checksum_bytes);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/instrumentation.h"
+#include "wire/request_checksum.h"
 
 namespace tandemkv {
 
@@ -335,6 +336,10 @@ void Replica::handle_request(ConnectionId connection, const ClientRequest& reque
       answer.index = get_raft_state().get_log().get_last_index();
     }
     environment_.transport.send_message(connection, answer);
+  } else if (leader_ && is_own_term && !is_request_intact(request)) [[unlikely]] {
+    // S7: the client repeats the id, and the witnesses may have intact copies.
+    ++environment_.counters.leader_verdicts[to_integer(SlowReason::BadChecksum)];
+    environment_.transport.send_message(connection, make_reply(ReplyKind::Interrupted, request));
   } else if (leader_ && is_own_term) {
     ++request_count_;
     leader_->handle_request(connection, request, encoded_request, operations);

@@ -14,8 +14,8 @@ class WitnessChecksumScenario : public ScenarioTest {
     return changed_bytes;
   }
 
-  // Exactly two of the three votes have the record, and one of them has it with first_digit.
-  void expect_intact_replay(char first_digit) {
+  // Exactly two of the three votes have the record, and change_record changes one of them.
+  void expect_intact_replay(const std::function<std::string(std::string_view)>& change_record) {
     start_cluster();
     const std::vector<SimulatedNode*> followers = get_followers();
     filter_requests(FilterAction::Drop, RequestKind::Witness, followers[2]);
@@ -31,7 +31,7 @@ class WitnessChecksumScenario : public ScenarioTest {
       if (vote.witness_records.empty()) {
         return false;
       }
-      vote.witness_records[0] = changed_record = change_owner(vote.witness_records[0], first_digit);
+      vote.witness_records[0] = changed_record = change_record(vote.witness_records[0]);
       return true;
     });
 
@@ -39,11 +39,56 @@ class WitnessChecksumScenario : public ScenarioTest {
     EXPECT_FALSE(changed_record.empty());
     get_network().end_faults();
   }
+
+  void expect_replay_despite_change(const std::function<void(ClientRequest&)>& change_request) {
+    expect_intact_replay([&](std::string_view record) {
+      auto request = decode_trusted<ClientRequest>(record);
+      change_request(request);
+      return encode_to_string(request);
+    });
+  }
 };
 
-TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideLowerOne) { expect_intact_replay('0'); }
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideLowerOne) {
+  expect_intact_replay([](std::string_view record) { return change_owner(record, '0'); });
+}
 
-TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideHigherOne) { expect_intact_replay('9'); }
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideHigherOne) {
+  expect_intact_replay([](std::string_view record) { return change_owner(record, '9'); });
+}
+
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedId) {
+  expect_replay_despite_change([](ClientRequest& request) { request.id.sequence ^= 2; });
+}
+
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedChecksum) {
+  expect_replay_despite_change([](ClientRequest& request) { request.checksum ^= 2; });
+}
+
+// R2 would skip that copy.
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedDependency) {
+  expect_replay_despite_change([](ClientRequest& request) { request.dependency = {Term{1}, 99}; });
+}
+
+TEST_F(WitnessChecksumScenario, LeaderDoesNotExecuteChangedRequest) {
+  start_cluster();
+  const TestSession session = open_session();
+  std::string changed_operations;
+  rewrite_messages<ClientRequest>([&](ClientRequest& request) {
+    if (request.kind != RequestKind::StrongWrite || !changed_operations.empty()) {
+      return false;
+    }
+    request.operations = changed_operations = change_owner(request.operations, '9');
+    return true;
+  });
+
+  ASSERT_TRUE(
+      execute_request(session, make_set(Consistency::Strong, "owner", "player:42")).is_ok());
+  get_network().end_faults();
+
+  EXPECT_FALSE(changed_operations.empty());
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
 
 TEST_F(WitnessChecksumScenario, RejectsChangedRequest) {
   start_cluster();

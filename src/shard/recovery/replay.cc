@@ -32,19 +32,31 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
   // Voters have sent only the records that are stamped with this log's last view entry.
   // S7: a bad copy counts, since its witness has accepted the request, but only an intact one runs.
   std::map<RequestId, WitnessCopies> copies_by_id;
-  std::map<RequestId, std::size_t> bad_copy_counts;
+  std::map<std::uint32_t, RequestId> ids_by_checksum;
+  for (const Vote& vote : votes) {
+    for (const std::string& encoded_request : vote.witness_records) {
+      if (const auto request = decode_trusted<ClientRequest>(encoded_request);
+          is_request_intact(request)) {
+        copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
+        ids_by_checksum[request.checksum] = request.id;
+      }
+    }
+  }
+  // If the change is in the id, the checksum still names the request.
+  const auto find_original_id = [&](std::string_view encoded_request) {
+    const auto request = decode_trusted<ClientRequest>(encoded_request);
+    const auto item = ids_by_checksum.find(request.checksum);
+    return is_request_intact(request) || item == ids_by_checksum.end() ? request.id : item->second;
+  };
+  std::map<RequestId, std::size_t> copy_counts;
   std::size_t verified_vote_count = 0;
   std::map<RequestId, std::size_t> verified_copy_counts;
   for (const Vote& vote : votes) {
     verified_vote_count += vote.trust == Trust::Verified ? 1 : 0;
     for (const std::string& encoded_request : vote.witness_records) {
-      const auto request = decode_trusted<ClientRequest>(encoded_request);
-      if (is_request_intact(request)) {
-        copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
-      } else {
-        ++bad_copy_counts[request.id];
-      }
-      verified_copy_counts[request.id] += vote.trust == Trust::Verified ? 1 : 0;
+      const RequestId id = find_original_id(encoded_request);
+      ++copy_counts[id];
+      verified_copy_counts[id] += vote.trust == Trust::Verified ? 1 : 0;
     }
     // A restarted witness can also hold records that it had dropped.
     overlapping_ids_.merge(find_overlapping_ids(vote.witness_records, [this](const auto& request) {
@@ -59,7 +71,7 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
   std::set<RequestId> leader_ids;
   if (leader_vote != votes.end()) {
     for (const std::string& encoded_request : leader_vote->witness_records) {
-      leader_ids.insert(decode_trusted<ClientRequest>(encoded_request).id);
+      leader_ids.insert(find_original_id(encoded_request));
     }
   }
   // A witness that has missed a conflict accepts writes to its records (D4). Such a write need not
@@ -71,7 +83,7 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
     return verified_vote_count - verified_copy_counts[id] >= threshold && is_disputed();
   };
   for (const auto& [id, copies] : copies_by_id) {
-    if (copies.size() + bad_copy_counts[id] >= threshold && !is_deferred(id) &&
+    if (copy_counts[id] >= threshold && !is_deferred(id) &&
         !is_disputed_and_incomplete(id, copies.front().second)) {
       requests_.emplace_back(select_replay_copy(copies, std::min(threshold, copies.size())));
       if (leader_vote != votes.end() && !leader_ids.contains(id)) {
