@@ -26,6 +26,11 @@ void ChangeFeed::set_cursor(ShardFeed& shard, ChangeCursor cursor) {
     return is_time_resolved || item.second.end_index <= cursor.next_index;
   });
   shard.is_final_pass &= cursor.next_index == shard.cursor.next_index;
+  // Y5. A later leader has replaced entries, so its replay may put a complete write beyond the end.
+  if (cursor.anchor.position.term > shard.leader_term) {
+    shard.last_index = UINT64_MAX;
+    shard.contact_index = 0;
+  }
   shard.cursor = std::move(cursor);
 }
 

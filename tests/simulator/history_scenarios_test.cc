@@ -162,6 +162,45 @@ TEST_F(HistoryScenario, DoesNotEndAtLogOfDeposedLeader) {
   EXPECT_THAT(read_history(), ElementsAre("old", "new"));
 }
 
+// The old leader's last index is that of the acknowledged write. The replay first runs writes that
+// only witnesses have, and the backlog makes it commit them before it reaches that write.
+TEST_F(HistoryScenario, DoesNotEndAtIndexThatReplayHasGivenToOtherWrite) {
+  options_.settings.max_pending_bytes = 16 * kibibyte;
+  options_.settings.witness_report_delay = 1min;
+  start_cluster();
+  const TestSession early_session = open_session();
+  ASSERT_TRUE(execute_request(early_session, make_set(Strong, "owner", "old")).is_ok());
+  run_for(100ms);
+  filter_messages<ClientRequest>(
+      FilterAction::Drop, [&](const Envelope& envelope, const ClientRequest& request) {
+        return envelope.source == &early_session.get_host() && request.kind != RequestKind::Witness;
+      });
+  for (int index = 0; index < 8; ++index) {
+    submit_request({early_session.client, early_session.client->open_session()},
+                   Request().set_field(std::to_string(index), "save", std::string(4'000, 'x')));
+  }
+  wait_for_witness_records(get_followers(), 8);
+  early_session.client->crash_process(Failure::PowerLoss);
+  ASSERT_TRUE(complete_unlogged_write(make_set(Strong, "owner", "complete")).is_ok());
+  std::vector<std::string> values;
+  ChangeFeed feed(
+      {get_key(), /*is_whole_key=*/true}, cursors_, /*follows_log=*/false,
+      [&](const LoggedWrite& write) {
+        values.emplace_back(write.changes.at(0).value);
+        if (values.size() == 1) {
+          wait_for_leader().stop_process(Failure::PowerLoss);
+          run_for(1ms);
+          get_network().end_faults();
+        }
+      },
+      [&](ShardId /*shard*/, const HistoryGap& /*gap*/) { values.emplace_back("gap"); });
+
+  run_change_feed(*cluster_, feed, 60s);
+
+  EXPECT_EQ(read_value("owner"), "complete");
+  EXPECT_THAT(values, ElementsAre("old", "complete"));
+}
+
 // These cursors are those of a later history from the same copy of the disks.
 TEST_F(HistoryScenario, RefusesCursorOfOtherLog) {
   start_cluster();
