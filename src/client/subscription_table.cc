@@ -275,9 +275,14 @@ void SubscriptionTable::handle_notice(const ChangeNotice& notice) {
   context_.epoch = std::max(context_.epoch, notice.epoch);  // Z5.
   // Z3: notices for other keys of the same entry may follow.
   stream.index = std::max(stream.index, notice.index - 1);
-  if (const auto topic = stream.topics.find(notice.key); topic != stream.topics.end() &&
-                                                         topic->second.is_established &&
-                                                         notice.index > topic->second.index) {
+  const auto topic = stream.topics.find(notice.key);
+  const bool has_topic = topic != stream.topics.end();
+  // L3: a copy of running disks can end the anchor's term before this entry. A notice without a
+  // topic may only announce progress, and then names the entry after the last.
+  if (Position& position = stream.anchor.position; position.is_set()) {
+    position.index = std::max(position.index, has_topic ? notice.index : notice.index - 1);
+  }
+  if (has_topic && topic->second.is_established && notice.index > topic->second.index) {
     change_notification_.key = notice.key;
     change_notification_.index = notice.index;
     copy_changes(notice.changes, change_notification_.changes);

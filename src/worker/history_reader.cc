@@ -364,10 +364,12 @@ void HistoryReader::finish_job() {
   ChangePage& page = job.page;
   page.writes = job.writes.get_view();
   for (auto& [shard, scan] : job.scans) {
-    // A replica that is behind the cursor returns it with its anchor.
+    // A replica that is behind the cursor returns it with its anchor. A follower that had yet to
+    // apply the leader's boot id has made an anchor without one.
+    const LogAnchor& anchor = scan.cursor.anchor;
     if (const LogIndex index = scan.cursor.next_index;
         index != 0 && index - 1 <= scan.commit_index &&
-        index - 1 != scan.cursor.anchor.position.index) {
+        (index - 1 != anchor.position.index || anchor.leader_boot_id == BootId::None)) {
       scan.cursor.anchor = make_log_anchor(scan.term_leaders, scan.get_position(index - 1));
     }
     if (const LogIndex index = scan.gap.end_index; index != 0) {

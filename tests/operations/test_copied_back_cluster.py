@@ -4,6 +4,7 @@ import contextlib
 import json
 import queue
 import shutil
+import signal
 import subprocess
 import threading
 
@@ -123,6 +124,25 @@ def test_ends_running_reader_with_error(cluster, tmp_path, arguments):
 
         assert "replaced by an earlier copy" in output and "new-" not in output
         assert process.wait(TIMEOUT_SECONDS) == 1
+
+
+def test_ends_subscription_that_has_passed_snapshots_of_running_disks(tmp_path):
+    with (run_cluster("--nodes", "3", "--shards", "1") as cluster,
+          run_reader(cluster, "subscribe", "player") as (process, lines)):
+        read_lines_until(lines, "subscribed")
+        write_values(cluster, "copied", 1)
+        cluster.signal_nodes(signal.SIGSTOP)
+        for directory in cluster.directory.glob("node-*"):
+            shutil.copytree(directory, tmp_path / directory.name)
+        cluster.signal_nodes(signal.SIGCONT)
+        write_values(cluster, "old", 30)
+        read_lines_until(lines, "old-29")
+        process.send_signal(signal.SIGSTOP)
+        put_back_copy(cluster, tmp_path)
+        write_values(cluster, "new", 50)
+        process.send_signal(signal.SIGCONT)
+
+        assert "replaced by an earlier copy" in read_lines_until(lines, "\n")
 
 
 def test_fails_requests_of_running_client(cluster, tmp_path):

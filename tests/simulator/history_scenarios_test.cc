@@ -201,6 +201,17 @@ TEST_F(HistoryScenario, DoesNotEndAtIndexThatReplayHasGivenToOtherWrite) {
   EXPECT_THAT(values, ElementsAre("old", "complete"));
 }
 
+// A follower that has yet to apply the leader's boot id returns such a cursor.
+TEST_F(HistoryScenario, AddsBootIdToCursorOfIdleShard) {
+  start_cluster();
+  write_value("owner", "a");
+  ASSERT_THAT(read_history(), ElementsAre("a"));
+  const BootId boot_id = std::exchange(cursors_.at(0).anchor.leader_boot_id, BootId::None);
+
+  EXPECT_THAT(read_history(), ElementsAre());
+  EXPECT_EQ(cursors_.at(0).anchor.leader_boot_id, boot_id);
+}
+
 // These cursors are those of a later history from the same copy of the disks.
 TEST_F(HistoryScenario, RefusesCursorOfOtherLog) {
   start_cluster();

@@ -408,6 +408,21 @@ TEST_F(SubscriptionScenario, FailsAtLeaderOfOtherLog) {
             ErrorCode::InvalidArgument);
 }
 
+// The notice is of an entry that follows a copy of the running cluster's disks, in the same term.
+TEST_F(SubscriptionScenario, FailsAtLeaderWhoseLogEndsThatTermBeforeLastNotice) {
+  start_cluster();
+  const Lines lines = start_subscription(open_session(), get_key(), /*is_recorded=*/false);
+  ASSERT_THAT(take_lines(lines, 1), ElementsAre("subscribed"));
+  rewrite_messages<ChangeNotice>([](ChangeNotice& notice) { return ++notice.index != 0; });
+  write_value("owner", "a");
+  ASSERT_THAT(take_lines(lines, 1), ElementsAre("set owner=a"));
+  get_network().end_faults();
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  write_value("owner", "b");
+
+  EXPECT_THAT(take_lines(lines, 1), ElementsAre("failed"));
+}
+
 TEST_F(SubscriptionScenario, IgnoresUpdateThatWasDelayed) {
   start_cluster();
   const TestSession session = open_session();
