@@ -15,16 +15,33 @@ def run_tandemkv(config: str, *arguments: str) -> bytes:
                           check=True).stdout
 
 
-def save_player(config: str, player_key: str, path: pathlib.Path) -> None:
-    """Create path with the present records of the player, for `tandemkv import`."""
-    lines = run_tandemkv(config, "export", "--prefix", player_key).splitlines(keepends=True)
-    player_bytes = os.fsencode(player_key)
-    with path.open("xb") as file:
-        for line in lines:
-            key = json.loads(line)["key"]
+def list_key_prefixes(player_key: str) -> list[str]:
+    """Each ends with the separator, or player 42 would include player 420."""
+    return [f"{{{player_key}}}:", f"{player_key}:"]
+
+
+def export_player(config: str, player_key: str, *options: str) -> dict[bytes, dict]:
+    """Return the player's records by key, from the cluster or as options say."""
+    records = {}
+    key_prefixes = tuple(map(os.fsencode, list_key_prefixes(player_key)))
+    for export_prefix in (player_key, f"{{{player_key}}}:"):
+        lines = run_tandemkv(config, "export", "--prefix", export_prefix, *options).splitlines()
+        for record in map(json.loads, lines):
+            key = record["key"]
             key_bytes = key.encode() if isinstance(key, str) else base64.b64decode(key["base64"])
-            if key_bytes == player_bytes or key_bytes.startswith(player_bytes + b":"):
-                file.write(line)
+            if key_bytes == os.fsencode(player_key) or key_bytes.startswith(key_prefixes):
+                records[key_bytes] = record
+    return records
+
+
+def save_player(config: str, player_key: str, backup: list[str], path: pathlib.Path) -> None:
+    """Create path, with which `tandemkv import` undoes the rollback."""
+    saved_records = export_player(config, player_key, *(f"--backup={part}" for part in backup))
+    # A line without fields deletes a record that the rollback creates, which may hold an item.
+    records = {key_bytes: {"key": record["key"], "fields": {}}
+               for key_bytes, record in saved_records.items()} | export_player(config, player_key)
+    with path.open("x") as file:
+        file.writelines(json.dumps(record) + "\n" for record in records.values())
         file.flush()
         os.fsync(file.fileno())
 
@@ -38,10 +55,11 @@ def main() -> None:
                         help="save the present records to FILE, and then roll back")
     arguments = parser.parse_args()
     player_key = f"player:{arguments.player}"
-    command = ["restore", *arguments.backup, "--key", player_key, "--prefix", player_key + ":"]
+    command = ["restore", *arguments.backup, "--key", player_key,
+               *(f"--prefix={prefix}" for prefix in list_key_prefixes(player_key))]
     output = run_tandemkv(arguments.config, *command, "--dry-run")
     if arguments.saved_path:
-        save_player(arguments.config, player_key, arguments.saved_path)
+        save_player(arguments.config, player_key, arguments.backup, arguments.saved_path)
         output = run_tandemkv(arguments.config, *command)
     sys.stdout.buffer.write(output)
 

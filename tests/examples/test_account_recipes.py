@@ -114,6 +114,25 @@ def test_support_rolls_one_player_back_and_can_undo_that(cluster, tmp_path):
     assert read_coins() == [0, 0, 0]
 
 
+def test_support_rollback_and_its_undo_keep_one_item_among_tagged_keys(cluster, tmp_path):
+    def list_holders():
+        keys = ["player:5", "{player:5}:bank", "{player:5}:mail:1", "{player:50}:bank"]
+        return [key for key in keys
+                if "sword" in cluster.run_client_command("export", "--prefix", key)]
+
+    cluster.run_client_command("set", "player:5", "coins", "1")
+    cluster.run_client_command("set", "{player:5}:bank", "sword", "1")
+    cluster.run_client_command("backup", tmp_path / "backup")
+    cluster.run_client_command("delete-prefix", "{player:5}:bank")
+    for key in ("{player:5}:mail:1", "{player:50}:bank"):
+        cluster.run_client_command("set", key, "sword", "1")
+    run_example("support_rollback.py", cluster, "5", tmp_path / "backup",
+                "--apply", tmp_path / "saved")
+    assert list_holders() == ["{player:5}:bank", "{player:50}:bank"]
+    cluster.run_client_command("import", tmp_path / "saved")
+    assert list_holders() == ["{player:5}:mail:1", "{player:50}:bank"]
+
+
 def run_concurrently(name, cluster, argument_lists):
     processes = [start_example(name, cluster, *arguments) for arguments in argument_lists]
     return [process.communicate(timeout=120)[0] for process in processes]
