@@ -26,7 +26,7 @@ A sliced evaluation restarts only for writes to its own records (U2), so the ver
 | `delete-prefix` | Now ends with the same transaction, without a backup. A larger prefix first gets batches, in up to 10 rounds |
 | `restore --key` | Its selection is its arguments, and it replaces each record blindly |
 | `import` | It selects nothing in the cluster, and claims atomicity only per record |
-| A rollback above one request | It never claimed atomicity. It now fails if a final scan finds a record that the backup lacks. That scan first had no lease, and missed the moving sword in a test. A move between two restored records is not detected. Deleting all records first would turn that duplicate into a loss |
+| A rollback above one request | See [its bug](../bugs/backup/large-rollback-duplicates-moved-item.md) |
 
 ## Cost
 

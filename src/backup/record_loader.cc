@@ -20,7 +20,7 @@ constexpr std::size_t batch_bytes = 128 * kibibyte;
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
 // The operations on the loader's field.
 constexpr std::size_t max_added_operation_count = 2;
-// Exceeds the encoding of those, plus that of an operation without its strings.
+// Exceeds the encoding of those, of a lease's operation, and of an operation without its strings.
 constexpr std::size_t max_overhead_bytes = 2 * max_key_bytes + 256;
 
 // A request cannot delete more than max_deleted_cell_count cells of records that it uses again.
@@ -113,7 +113,8 @@ Status RecordLoader::add_operation(const Operation& operation) {
   if (operation.kind == DeleteRecord) {
     finish_record();
     record_key_ = operation.key;
-  } else if (record_.operation_count == max_operation_count - max_added_operation_count ||
+  } else if (record_.operation_count + (lease_ != nullptr ? 1 : 0) ==
+                 max_operation_count - max_added_operation_count ||
              record_.get_size() + operation.key.size() + operation.field.size() +
                      operation.value.size() >
                  max_request_bytes - max_overhead_bytes) {
@@ -189,7 +190,7 @@ RecordLoader::Shard& RecordLoader::get_shard(std::string_view key) {
   const auto item = shards_.find(number);
   return item != shards_.end()
              ? item->second
-             : shards_.emplace(number, Shard{client_.open_session()}).first->second;
+             : shards_.emplace(number, Shard{number, client_.open_session()}).first->second;
 }
 
 void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
@@ -228,6 +229,9 @@ void RecordLoader::send_request(Shard& shard) {
   if (status_.is_ok() && !shard.requests.empty()) {
     ++in_flight_count_;
     Request request = shard.requests.front();
+    if (lease_ != nullptr) {
+      request.add_operation(lease_->make_holder_operation(shard.number));
+    }
     request.set_timeout(tool_request_timeout).permit_reserved_keys();
     shard.session.submit_request(
         std::move(request), [this, &shard](const Reply& reply) { handle_reply(shard, reply); });

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "backup/record_stream.h"
+#include "backup/selection_lease.h"
 #include "common/feed_record.h"
 #include "tandemkv/client.h"
 
@@ -37,6 +38,8 @@ class RecordLoader final : public RecordSink {
   // Waits for the requests that were sent, and sends no others.
   ~RecordLoader() override;
 
+  // Its requests then pass lease. Precondition: no operation has been added.
+  void set_lease(const SelectionLease& lease) { lease_ = &lease; }
   Status add_operation(const Operation& operation) override;
   Status finish_records() override;
   // Marks the idempotency key of record_key as one whose effects may have been replaced.
@@ -53,6 +56,7 @@ class RecordLoader final : public RecordSink {
     [[nodiscard]] std::size_t get_size() const { return request.get_encoded_operations().size(); }
   };
   struct Shard {
+    std::uint32_t number = 0;
     Session session;
     Batch batch;
     std::deque<Request> requests;    // The first is in flight, or awaits retry_time.
@@ -75,6 +79,7 @@ class RecordLoader final : public RecordSink {
   const bool is_version_1_backup_;
   const std::optional<std::int64_t> cut_time_ms_;
   const std::string loader_field_;  // Its name is random.
+  const SelectionLease* lease_ = nullptr;
   std::map<std::uint32_t, Shard> shards_;
   Batch record_;  // The operations of the current record that no shard has yet.
   std::string record_key_;

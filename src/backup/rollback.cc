@@ -1,216 +1,52 @@
 #include "backup/rollback.h"
 
 #include <algorithm>
-#include <set>
+#include <thread>
 #include <utility>
 
-#include "backup/key_prefix_lease.h"
+#include "backup/record_comparison.h"
 #include "backup/record_loader.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
 #include "common/keys.h"
-#include "wire/codec.h"
-#include "wire/collection_arguments.h"
 #include "wire/key_scan.h"
 
 namespace tandemkv {
 namespace {
 
-std::string format_name(std::string_view bytes) { return quote_bytes(bytes, bytes.size()); }
-
-// What a description shows of a field or a deadline, and enough to compare all of it.
-struct ItemSummary {
-  std::string text = "absent";
-  std::uint64_t hash = 0;
-  FieldType type = FieldType::Absent;               // Of a collection.
-  std::multimap<std::uint64_t, std::string> items;  // The text of each, by its hash.
-  std::int64_t next_number = 1;                     // Of a list.
-  std::vector<std::int64_t> sequence_numbers;       // Of a list.
-
-  void set_bytes(std::string_view bytes) { *this = {quote_bytes(bytes, 40), hash_bytes(bytes)}; }
-  // The order of the calls counts only in a list, whose element gets next_number.
-  void add_item(FieldType collection_type, std::string_view value, double score = 0) {
-    type = collection_type;
-    const std::string suffix = type == FieldType::SortedSet ? fmt::format(" {}", score) : "";
-    items.emplace(hash_bytes(encode_to_string(value, suffix)), quote_bytes(value, 40) + suffix);
-    if (type == FieldType::List) {
-      hash += hash_bytes(encode_to_string(items.size(), value));
-      sequence_numbers.push_back(next_number++);
+// A transaction that has its locks before the lease starts still commits, and would fail the round.
+Result<Request> acquire_stable_versions(SelectionLease& lease) {
+  constexpr int max_pause_count = 5;
+  Result<Request> conditions = lease.acquire_records(SelectionLease::max_duration);
+  for (int pause_count = 0; conditions.is_ok() && pause_count < max_pause_count; ++pause_count) {
+    std::this_thread::sleep_for(retry_interval);
+    const Result<Request> earlier_conditions =
+        std::exchange(conditions, lease.acquire_records(SelectionLease::max_duration));
+    if (conditions.is_ok() &&
+        conditions->get_encoded_operations() == earlier_conditions->get_encoded_operations()) {
+      break;
     }
   }
-  [[nodiscard]] std::string format_text() const {
-    const std::string_view set_name = type == FieldType::Set ? "set" : "sorted set";
-    if (type == FieldType::List && std::cmp_not_equal(next_number, items.size() + 1)) {
-      return fmt::format("list of {} with next_sequence_number {}", items.size(), next_number);
-    }
-    return type == FieldType::Absent
-               ? text
-               : fmt::format("{} of {}", type == FieldType::List ? "list" : set_name, items.size());
-  }
-  bool operator==(const ItemSummary&) const = default;
-};
-using RecordSummary = std::map<std::string, ItemSummary>;  // By the name that a description shows.
-
-const std::string deadline_name = "expires_at_ms";
-
-// Prints the first few items that field has and other_field lacks.
-void print_extra_items(const ItemSummary& field, const ItemSummary& other_field, char sign,
-                       const std::function<void(std::string_view)>& print_line) {
-  constexpr std::size_t max_line_count = 20;
-  std::vector<std::pair<std::uint64_t, std::string>> items;
-  std::ranges::set_difference(field.items, other_field.items, std::back_inserter(items));
-  std::ranges::sort(items, {}, [](const auto& item) -> const std::string& { return item.second; });
-  for (std::size_t index = 0; index < std::min(items.size(), max_line_count); ++index) {
-    print_line(fmt::format("    {} {}", sign, items[index].second));
-  }
-  if (items.size() > max_line_count) {
-    print_line(fmt::format("    {} {} more", sign, items.size() - max_line_count));
-  }
+  return conditions;
 }
 
-// Prints the first element whose number differs, if the lists have the same elements.
-void print_renumbering(const ItemSummary& old_list, const ItemSummary& list,
-                       const std::function<void(std::string_view)>& print_line) {
-  if (const auto [old_number, number] =
-          std::ranges::mismatch(old_list.sequence_numbers, list.sequence_numbers);
-      old_list.hash == list.hash && old_number != old_list.sequence_numbers.end() &&
-      number != list.sequence_numbers.end()) {
-    print_line(fmt::format("    sequence number at index {}: {} -> {}",
-                           number - list.sequence_numbers.begin(), *old_number, *number));
-  }
-}
-
-// Compares deadline_ms with the cluster time, from which the clock of this machine may differ.
-Result<bool> has_deadline_passed(Session& session, std::string_view key, std::int64_t deadline_ms) {
-  Request preview;
-  preview.permit_reserved_keys()
-      .add_operation({OperationKind::Preview, key})
-      .set_field(key, "", "")
-      .add_operation({.kind = OperationKind::ExpireAt, .key = key, .integer = deadline_ms});
-  const Reply reply = execute_with_retries(session, preview.get_time_to_live(key));
-  return reply.is_ok() ? Result(reply.results.back().get_integer() == 0) : reply.status;
-}
-
-Result<RecordSummary> summarize_operations(Session& session, const Request& record) {
-  RecordSummary summary;
-  for (const Operation& operation : record.get_operations()) {
-    if (operation.kind == OperationKind::Set) {
-      summary[format_name(operation.field)].set_bytes(operation.value);
-    } else if (operation.kind == OperationKind::Append ||
-               operation.kind == OperationKind::PushBack) {
-      summary[format_name(operation.field)].add_item(FieldType::List, operation.value);
-    } else if (operation.kind == OperationKind::SetNextSequenceNumber) {
-      summary[format_name(operation.field)].type = FieldType::List;
-      summary[format_name(operation.field)].next_number = operation.integer;
-    } else if (operation.kind == OperationKind::AddMember) {
-      summary[format_name(operation.field)].add_item(FieldType::Set, operation.value);
-    } else if (operation.kind == OperationKind::SetScore) {
-      summary[format_name(operation.field)].add_item(FieldType::SortedSet,
-                                                     operation.value.substr(sortable_number_bytes),
-                                                     decode_score(operation.value));
-    } else if (operation.kind == OperationKind::DeleteField) {
-      summary.erase(format_name(operation.field));
-    } else if (operation.kind == OperationKind::ExpireAt) {
-      summary[deadline_name].text = std::to_string(operation.integer);
-      const Result<bool> has_expired =
-          has_deadline_passed(session, operation.key, operation.integer);
-      if (!has_expired.is_ok()) {
-        return has_expired.get_status();
-      }
-      if (*has_expired) {
-        return RecordSummary();
-      }
-    }
-  }
-  return summary;
-}
-
-Status read_members(Session& session, std::string_view key, const Field& field,
-                    ItemSummary& summary) {
-  constexpr std::int64_t page_size = 1000;
-  for (Range range = Range::select_first(page_size);;) {
-    const Reply reply = execute_with_retries(session, Request().get_range(key, field.name, range));
-    if (!reply.is_ok()) {
-      return reply.status;
-    }
-    for (const CollectionItem& item : reply.results[0].items) {
-      if (field.type == FieldType::List) {
-        summary.next_number = item.sequence_number;
-      }
-      summary.add_item(field.type, item.value, item.score);
-    }
-    if (range.set_cursor(reply.results[0].value.value_or("")).cursor.empty()) {
-      return {};
-    }
-  }
-}
-
-// Only a push shows the next number, and numbers the elements of append_element. After Preview it
-// has no effect.
-Status read_list(Session& session, std::string_view key, const Field& field, ItemSummary& summary) {
-  const Range first_element = Range::select_first(1);
-  Request preview;
-  preview.permit_reserved_keys()
-      .add_operation({OperationKind::Preview, key})
-      .get_range(key, field.name, first_element)
-      .push_back(key, field.name, "")
-      .get_range(key, field.name, first_element);
-  const Reply reply = execute_with_retries(session, preview);
-  if (!reply.is_ok() && reply.status.code != ErrorCode::InvalidArgument) {
-    return reply.status;
-  }
-  summary.type = FieldType::List;
-  const auto get_number = [&](std::size_t index) {
-    return reply.results[index].items.at(0).sequence_number;
-  };
-  if (!reply.is_ok() &&
-      reply.status.message.find("would get sequence_number") != std::string::npos) {
-    Status status = read_members(session, key, field, summary);
-    summary.next_number = max_assigned_sequence_number;
-    return status;
-  }
-  if (!reply.is_ok() || (!reply.results[1].items.empty() && get_number(1) != get_number(3))) {
-    for (const std::string& element : field.elements) {
-      summary.add_item(FieldType::List, element);
-    }
-    return {};
-  }
-  Status status = read_members(session, key, field, summary);
-  summary.next_number = get_number(2);
-  return status;
-}
-
-Result<RecordSummary> read_summary(Session& session, std::string_view key) {
-  const Reply reply = execute_with_retries(session, Request().get_record(key).get_expiry(key));
-  if (reply.status.code == ErrorCode::InvalidArgument) {
-    return RecordSummary{{"the present record", {"too large to compare"}}};
-  }
-  if (!reply.is_ok()) {
-    return reply.status;
-  }
-  RecordSummary summary;
-  for (const Field& field : reply.results[0].fields) {
-    ItemSummary& item = summary[format_name(field.name)];
-    if (field.type == FieldType::Bytes) {
-      item.set_bytes(field.value);
-    } else if (field.type == FieldType::List) {
-      if (Status status = read_list(session, key, field, item); !status.is_ok()) {
+Status load_records(Client& client, const RecordWrites& records, const SelectionLease& lease) {
+  RecordLoader loader(client);
+  loader.set_lease(lease);
+  for (const auto& [key, record] : records) {
+    for (const Operation& operation : record.get_operations()) {
+      if (Status status = loader.add_operation(operation); !status.is_ok()) {
         return status;
       }
-    } else if (Status status = read_members(session, key, field, item); !status.is_ok()) {
-      return status;
     }
   }
-  if (const std::optional<std::string>& deadline = reply.results[1].value) {
-    summary[deadline_name].text = *deadline;
-  }
-  return summary;
+  return loader.finish_records();
 }
 
 }  // namespace
 
-Status KeySelection::check_names() const {
-  for (const auto* names : {&keys, &key_prefixes}) {
+Status check_selection(const KeySelection& selection) {
+  for (const auto* names : {&selection.keys, &selection.key_prefixes}) {
     for (const std::string& name : *names) {
       if (Status status = check_deletion_target(name); !status.is_ok()) {
         return status;
@@ -221,7 +57,7 @@ Status KeySelection::check_names() const {
 }
 
 Status Rollback::select_records(BackupReader& backup, const KeySelection& selection) {
-  key_prefixes_ = selection.key_prefixes;
+  selection_ = selection;
   for (const auto* names : {&selection.keys, &selection.key_prefixes}) {
     for (const std::string& name : *names) {
       if (Status status = select_keys(backup, name, names == &selection.keys); !status.is_ok()) {
@@ -288,85 +124,107 @@ Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix
   return status;
 }
 
-Result<std::size_t> Rollback::describe_changes(
-    const std::function<void(std::string_view)>& print_line) {
+Result<std::size_t> Rollback::describe_changes(const LinePrinter& print_line) {
   std::size_t change_count = 0;
-  for (const auto& [key, record] : records_) {
-    Result<RecordSummary> present = read_summary(session_, key);
-    if (!present.is_ok()) {
-      return present.get_status();
-    }
-    Result<RecordSummary> saved_summary = summarize_operations(session_, record);
-    if (!saved_summary.is_ok()) {
-      return saved_summary.get_status();
-    }
-    RecordSummary& saved = *saved_summary;
-    if (*present == saved) {
-      continue;
-    }
+  const Status status = compare_records(client_, records_, [&](const RecordDifference& difference) {
     ++change_count;
-    const std::string_view action = present->empty() ? "create" : "replace";
-    print_line(fmt::format("{} {}", saved.empty() ? "delete" : action, format_name(key)));
-    for (const auto& [name, item] : *present) {
-      saved.try_emplace(name);
-    }
-    for (const auto& [name, item] : saved) {
-      if (const ItemSummary& old_item = (*present)[name]; old_item != item) {
-        print_line(fmt::format("  {}: {} -> {}", name, old_item.format_text(), item.format_text()));
-        print_extra_items(old_item, item, '-', print_line);
-        print_extra_items(item, old_item, '+', print_line);
-        print_renumbering(old_item, item, print_line);
-      }
-    }
-  }
-  return change_count;
+    std::ranges::for_each(difference.lines, print_line);
+  });
+  return status.is_ok() ? Result(change_count) : status;
 }
 
-Result<bool> Rollback::apply_changes(const std::function<void(std::string_view)>& print_line) {
-  const auto new_keys = replace_selection(client_, key_prefixes_, records_);
+Result<bool> Rollback::apply_changes(const LinePrinter& print_line) {
+  const auto new_keys = replace_selection(client_, selection_.key_prefixes, records_);
   if (!new_keys.is_ok()) {
     return new_keys.get_status();
   }
   if (!*new_keys) {
-    const Status status = load_records();
-    return status.is_ok() ? Result(false) : status;
+    return replace_differences(print_line);
   }
-  for (const std::string& key : **new_keys) {
-    print_line(fmt::format("delete {}", format_name(key)));
-    add_operation({OperationKind::DeleteRecord, key});
-  }
+  add_deletions(**new_keys, print_line);
   return true;
 }
 
-Status Rollback::load_records() {
-  // A cluster that cannot lease the prefixes refuses that before any record changes.
-  KeyPrefixLease lease(client_, key_prefixes_);
-  if (Status status = lease.acquire_prefixes({}).get_status(); !status.is_ok()) {
-    return status;
+void Rollback::add_deletions(const std::set<std::string>& keys, const LinePrinter& print_line) {
+  for (const std::string& key : keys) {
+    print_line(fmt::format("delete {}", format_name(key)));
+    add_operation({OperationKind::DeleteRecord, key});
   }
-  RecordLoader loader(client_);
-  for (const auto& [key, record] : records_) {
-    for (const Operation& operation : record.get_operations()) {
-      if (Status status = loader.add_operation(operation); !status.is_ok()) {
-        return status;
+}
+
+// An item that moves while the records are loaded can be duplicated or lost. So the only successful
+// ends are a transaction that repairs all differences, and a comparison that finds none. Each
+// counts only if no selected record has been written since the start of its round (K3).
+Result<bool> Rollback::replace_differences(const LinePrinter& print_line) {
+  constexpr int max_round_count = 10;
+  SelectionLease lease(client_, selection_);
+  bool has_loaded = false;
+  for (int round = 0; round < max_round_count; ++round) {
+    const Result<Request> conditions = acquire_stable_versions(lease);
+    const Result<RecordWrites> writes =
+        conditions.is_ok() ? find_writes(has_loaded, print_line) : conditions.get_status();
+    if (!writes.is_ok()) {
+      return writes.get_status();
+    }
+    if (!writes->empty()) {
+      const Status status = execute_writes(session_, *conditions, *writes);
+      if (status.code == ErrorCode::ConditionFailed) {
+        lease.release_records();
+        continue;
+      }
+      if (status.code != ErrorCode::InvalidArgument) {
+        return status.is_ok() ? Result(!has_loaded) : status;
       }
     }
-  }
-  if (Status status = loader.finish_records(); !status.is_ok()) {
-    return status;
-  }
-  // Without the lease, the scan could miss an item that keeps moving.
-  if (Status status = lease.acquire_prefixes(tool_request_timeout).get_status(); !status.is_ok()) {
-    return status;
-  }
-  const Result<std::set<std::string>> new_keys = find_other_keys(client_, key_prefixes_, records_);
-  if (!new_keys.is_ok() || new_keys->empty()) {
-    return new_keys.get_status();
+    // Nothing is loaded while the lease fails to stop the other clients.
+    const Result<Request> later_conditions = lease.acquire_records(SelectionLease::max_duration);
+    if (!later_conditions.is_ok()) {
+      return later_conditions.get_status();
+    }
+    if (later_conditions->get_encoded_operations() != conditions->get_encoded_operations()) {
+      lease.release_records();  // The waiting writes would pass the lease in the next round.
+      continue;
+    }
+    if (writes->empty()) {
+      return !has_loaded;
+    }
+    if (Status status = load_records(client_, *writes, lease); !status.is_ok()) {
+      return status;
+    }
+    has_loaded = true;
   }
   return make_error(ErrorCode::Conflict,
-                    "the selection is too large for one transaction, and another client has "
-                    "created key {} meanwhile; stop the writes to the selection",
-                    quote_bytes(*new_keys->begin()));
+                    "the selection is too large for one request, and other clients have written to "
+                    "it in each of {} rounds; {}; stop those writes",
+                    max_round_count,
+                    has_loaded ? "it is partly restored" : "no record was changed");
+}
+
+Result<RecordWrites> Rollback::find_writes(bool has_loaded, const LinePrinter& print_line) {
+  const Result<std::set<std::string>> new_keys =
+      find_other_keys(client_, selection_.key_prefixes, records_);
+  if (!new_keys.is_ok()) {
+    return new_keys.get_status();
+  }
+  add_deletions(*new_keys, print_line);
+  RecordWrites writes;
+  // What cannot be compared is written once.
+  for (const auto& [key, record] : records_) {
+    const std::vector<Operation> operations = record.get_operations();
+    if (new_keys->contains(key) ||
+        (!has_loaded &&
+         std::ranges::count(operations, OperationKind::Append, &Operation::kind) > 0)) {
+      writes.emplace(key, record);
+    }
+  }
+  const Status status = compare_records(client_, records_, [&](const RecordDifference& difference) {
+    const auto& [key, record] = *records_.find(difference.key);
+    if (!has_loaded || !difference.is_oversized ||
+        record.get_encoded_operations().size() <= max_request_bytes) {
+      writes.emplace(key, record);
+    }
+  });
+  return status.is_ok() ? Result(std::move(writes)) : status;
 }
 
 }  // namespace tandemkv

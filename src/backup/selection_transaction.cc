@@ -4,7 +4,7 @@
 #include <chrono>
 #include <utility>
 
-#include "backup/key_prefix_lease.h"
+#include "backup/selection_lease.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
 
@@ -47,19 +47,29 @@ Result<std::set<std::string>> find_other_keys(Client& client,
   return other_keys;
 }
 
+Status execute_writes(Session& session, Request transaction, const RecordWrites& records) {
+  if (!fits_one_request(records, 0)) {
+    return {ErrorCode::InvalidArgument, "the records exceed the limits of a request"};
+  }
+  for (const auto& [key, record] : records) {
+    transaction.add_operations(record);
+  }
+  return execute_with_retries(session, std::move(transaction.permit_reserved_keys())).status;
+}
+
 // A scan is no snapshot. But if no record with a prefix has been written between the read of its
 // version and the transaction, the scan in between has listed exactly those that exist then.
 Result<std::optional<std::set<std::string>>> replace_selection(
     Client& client, const std::vector<std::string>& key_prefixes, const RecordWrites& records) {
   using Keys = std::optional<std::set<std::string>>;
-  KeyPrefixLease lease(client, key_prefixes);
+  SelectionLease lease(client, {.key_prefixes = key_prefixes});
   if (!fits_one_request(records, lease.get_condition_count())) {
     return Keys();
   }
   Session session = client.open_session();
   const auto deadline = std::chrono::steady_clock::now() + tool_request_timeout;
   for (int attempt_count = 1; std::chrono::steady_clock::now() < deadline; ++attempt_count) {
-    Result<Request> transaction = lease.acquire_prefixes(attempt_count * lease_duration_step);
+    Result<Request> transaction = lease.acquire_records(attempt_count * lease_duration_step);
     if (!transaction.is_ok()) {
       return transaction.get_status();
     }
@@ -67,15 +77,10 @@ Result<std::optional<std::set<std::string>>> replace_selection(
     if (!other_keys.is_ok()) {
       return other_keys.get_status();
     }
-    for (const auto& [key, record] : records) {
-      transaction->add_operations(record);
-    }
     for (const std::string& key : *other_keys) {
       transaction->delete_record(key);
     }
-    transaction->permit_reserved_keys();
-    const Status status = execute_with_retries(session, std::move(*transaction)).status;
-    // It has too many operations, or a record has grown too large for one request to replace it.
+    const Status status = execute_writes(session, std::move(*transaction), records);
     if (status.code == ErrorCode::InvalidArgument) {
       return Keys();
     }

@@ -19,6 +19,10 @@ Result<std::set<std::string>> find_other_keys(Client& client,
                                               const std::vector<std::string>& key_prefixes,
                                               const RecordWrites& records);
 
+// Executes transaction, followed by records. InvalidArgument means that one request cannot hold
+// them, or that a present record is too large for one request to replace it.
+Status execute_writes(Session& session, Request transaction, const RecordWrites& records);
+
 // In one transaction, applies records and deletes every other record that key_prefixes include at
 // the instant of that transaction (K3, K4). Returns the keys of those others. Returns nothing, and
 // has no effect, if one request cannot hold all that. client must have no I/O thread.

@@ -248,7 +248,7 @@ Status restore_all_records(AdminClient& admin, Client& client, const ConnectionO
 
 Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
                    const RestoreOptions& options) {
-  if (Status status = options.selection.check_names(); !status.is_ok()) {
+  if (Status status = check_selection(options.selection); !status.is_ok()) {
     return status;
   }
   Result<BackupReader> backup = BackupReader::open_files(options.paths);

@@ -1,7 +1,8 @@
-"""`restore --prefix` and `delete-prefix` while a client moves an item to ever new records."""
+"""`restore --prefix` and `delete-prefix` while a client moves an item between records."""
 
 import contextlib
 import itertools
+import json
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -66,20 +67,124 @@ def test_rollback_keeps_one_moved_item(cluster, session, tmp_path, prefix):
         assert cluster.run_client_command("scan", prefix) == f"{prefix}bag:0\n"
 
 
-def test_rollback_in_several_requests_reports_new_record(cluster, session, tmp_path):
-    create_records(session, "player:3:", 3000)
+def overwrite_mail(session, prefix, record_count):
+    for start in range(0, record_count, 1000):
+        request = Request()
+        for number in range(start, start + 1000):
+            request.set_field(f"{prefix}mail:{number}", "text", "changed")
+        session.execute_request(request)
+
+
+def export_records(cluster, prefix):
+    return sorted(cluster.run_client_command("export", "--prefix", prefix).splitlines())
+
+
+@pytest.mark.parametrize("changed_count, last_words", [(0, "in one transaction.\n"),
+                                                       (3000, "in several requests.\n")])
+def test_large_rollback_keeps_one_moved_item(cluster, session, tmp_path, changed_count, last_words):
+    prefix = f"player:3:{changed_count}:"
+    create_records(session, prefix, 3000)
     cluster.run_client_command("backup", tmp_path / "backup")
-    for _ in range(3):
+    expected_records = export_records(cluster, prefix)
+    overwrite_mail(session, prefix, changed_count)
+    with move_sword(session, prefix):
+        output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", prefix)
+    assert output.endswith(last_words)
+    assert export_records(cluster, prefix) == expected_records
+
+
+@contextlib.contextmanager
+def swap_swords(cluster, keys, sword_count, timeout):
+    """Moves each sword back and forth between two keys, wherever a rollback puts it."""
+    is_stopped = threading.Event()
+
+    def run_moves(client, field):
+        session = client.open_session()
+        for source, target in itertools.cycle([keys, keys[::-1]]):
+            request = Request().require_exists(source, field).require_absent(target, field)
+            with contextlib.suppress(tandemkv.TandemKVError):
+                session.execute_request(request.delete_field(source, field)
+                                        .set_field(target, field, 1))
+            if is_stopped.is_set():
+                return
+
+    with (tandemkv.Client(cluster.config_path, default_timeout=timeout) as client,
+          ThreadPoolExecutor(sword_count) as pool):
+        futures = [pool.submit(run_moves, client, f"sword:{n}") for n in range(sword_count)]
         try:
-            with move_sword(session, "player:3:"):
-                cluster.run_client_command("restore", tmp_path / "backup", "--prefix", "player:3:")
+            yield
+        finally:
+            is_stopped.set()
+            for future in futures:
+                future.result()
+
+
+def create_bags(session, keys, sword_count, filler):
+    """The rollback of each takes several requests. The first one gets the swords."""
+    for key in keys:
+        for start in range(0, 12000, 4000):
+            request = Request()
+            for number in range(start, start + 4000):
+                request.set_field(key, f"trinket:{number}", filler)
+            session.execute_request(request)
+    for number in range(sword_count):
+        session.execute_request(Request().delete_field(keys[1], f"sword:{number}")
+                                .set_field(keys[0], f"sword:{number}", 1))
+
+
+# A write with a short timeout passes the lease, so that only the versions show it.
+@pytest.mark.parametrize("timeout", [30, 0.02])
+@pytest.mark.parametrize("option, prefix", [("--prefix", "player:7:"), ("--key", "player:8:"),
+                                            ("--prefix", "{player:9}:")])
+def test_large_rollback_keeps_items_that_move_between_restored_records(
+        cluster, session, tmp_path, option, prefix, timeout):
+    sword_count = 8
+    keys = [f"{prefix}{timeout}:{name}" for name in "az"]
+    create_bags(session, keys, sword_count, "old")
+    cluster.run_client_command("backup", tmp_path / "backup")
+    create_bags(session, keys, sword_count, "new")
+    with swap_swords(cluster, keys, sword_count, timeout):
+        try:
+            cluster.run_client_command("restore", tmp_path / "backup",
+                                       *(word for key in keys for word in (option, key)))
+            expected_filler = "old"
         except subprocess.CalledProcessError as error:
-            assert "another client has created key" in error.stderr
-        else:  # The rollback has deleted the sword's record before its next move.
-            assert len(cluster.run_client_command("scan", "player:3:bag").splitlines()) == 1
-        output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", "player:3:")
-        assert output.endswith("in several requests.\n")
-        assert cluster.run_client_command("scan", "player:3:bag") == "player:3:bag:0\n"
+            assert timeout < 1 and "in each of 10 rounds" in error.stderr
+            if "it is partly restored" in error.stderr:
+                return
+            expected_filler = "new"
+    records = "".join(export_records(cluster, f"{prefix}{timeout}:"))
+    assert [records.count(f'"sword:{n}"') for n in range(sword_count)] == [1] * sword_count
+    assert records.count(f'"{expected_filler}"') == 24000
+
+
+def test_large_rollback_restores_every_kind_of_record(cluster, session, tmp_path):
+    prefix = "player:10:"
+    items = [str(number) for number in range(5000)]
+    records = {
+        "set": {"fields": {"a": {"set": items}}},
+        "scores": {"fields": {"a": {"sorted_set": [[item, -0.0] for item in items]}}},
+        "list": {"fields": {"a": {"list": items}}, "expires_at_ms": 10**13},
+        "chat": {"fields": {"a": {"capacity": 6000, "list": items}}},
+        "capacity": {"fields": {"a": {"capacity": 5, "list": ["1"]}}},
+        "oversized": {"fields": dict.fromkeys("abcde", "x" * (7 << 20))}}
+
+    def import_records():
+        (tmp_path / "records").write_text("\n".join(
+            json.dumps({"key": prefix + name, **record}) for name, record in records.items()))
+        cluster.run_client_command("import", tmp_path / "records")
+
+    import_records()
+    cluster.run_client_command("backup", tmp_path / "backup")
+    expected_records = export_records(cluster, prefix)
+    for record in records.values():
+        record["fields"]["added"] = "1"
+    records["capacity"] = {"fields": {"a": {"capacity": 9, "list": ["1"]}}}
+    import_records()
+    output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", prefix)
+    assert output.endswith("in several requests.\n")
+    assert export_records(cluster, prefix) == expected_records
+    cluster.run_client_command("delete-prefix", prefix)
 
 
 @pytest.mark.parametrize("prefix, record_count", [("player:4:", 0), ("{player:5}:", 0),

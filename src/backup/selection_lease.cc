@@ -1,0 +1,103 @@
+#include "backup/selection_lease.h"
+
+#include <random>
+#include <utility>
+
+#include "backup/tool_requests.h"
+#include "common/keys.h"
+#include "wire/key_scan.h"
+
+namespace tandemkv {
+namespace {
+
+constexpr std::string_view unused_key_prefix = "tandemkv:lease:";
+
+std::int64_t draw_lease_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::int64_t>(1)(device);
+}
+
+}  // namespace
+
+SelectionLease::SelectionLease(Client& client, const KeySelection& selection)
+    : client_(client),
+      selection_(selection),
+      id_(draw_lease_id()),
+      shard_keys_(make_key_per_shard(client.get_shard_count())) {
+  std::vector<std::vector<Operation>> shard_reads(shard_keys_.size());
+  for (const std::string& key_prefix : selection_.key_prefixes) {
+    const std::optional<ShardId> only_shard =
+        find_prefix_shard(key_prefix, client.get_shard_count());
+    for (std::uint32_t shard = 0; shard < shard_keys_.size(); ++shard) {
+      if (ShardId{shard} == only_shard.value_or(ShardId{shard})) {
+        shard_reads[shard].push_back(
+            {OperationKind::GetKeyPrefixVersion, shard_keys_[shard], key_prefix, {}, id_});
+      }
+    }
+  }
+  for (const std::string& key : selection_.keys) {
+    shard_reads[client.get_shard(key)].push_back({OperationKind::GetVersion, key, {}, {}, id_});
+  }
+  for (const std::vector<Operation>& reads : shard_reads) {
+    condition_count_ += reads.size();
+    for (std::size_t index = 0; index < reads.size(); ++index) {
+      if (index % (max_operation_count - 1) == 0) {
+        batches_.push_back({client.open_session()});
+      }
+      batches_.back().reads.push_back(reads[index]);
+    }
+  }
+}
+
+Result<Request> SelectionLease::acquire_records(std::chrono::milliseconds duration) {
+  is_acquired_ = true;
+  exchange_requests(std::to_string(duration.count()));
+  Request conditions;
+  for (Batch& batch : batches_) {
+    if (is_refusal(batch.reply.status.code)) {
+      batch.reply = execute_with_retries(batch.session, batch.request);
+    }
+    if (!batch.reply.is_ok()) {
+      return batch.reply.status;
+    }
+    for (std::size_t index = 0; index < batch.reads.size(); ++index) {
+      const Operation& read = batch.reads[index];
+      const std::string version = batch.reply.results[index + 1].value.value_or("");
+      conditions.add_operation({read.kind == OperationKind::GetVersion
+                                    ? OperationKind::RequireVersion
+                                    : OperationKind::RequireKeyPrefixVersion,
+                                read.key, read.field, version, id_});
+    }
+  }
+  return conditions;
+}
+
+void SelectionLease::release_records() {
+  if (std::exchange(is_acquired_, false)) {
+    exchange_requests("");
+  }
+}
+
+void SelectionLease::exchange_requests(const std::string& duration_ms) {
+  std::size_t pending_count = batches_.size();
+  for (Batch& batch : batches_) {
+    batch.request = Request();
+    // K5 applies to a request that starts with a prefix. Under G4, a renewal would wait for the
+    // writes that wait for this lease.
+    batch.request.add_operation({OperationKind::GetKeyPrefixVersion, batch.reads.front().key,
+                                 unused_key_prefix, duration_ms, id_});
+    for (Operation read : batch.reads) {
+      read.value = duration_ms;
+      batch.request.add_operation(read);
+    }
+    batch.session.submit_request(batch.request.permit_reserved_keys(), [&](Reply reply) {
+      batch.reply = std::move(reply);
+      --pending_count;
+    });
+  }
+  while (pending_count > 0) {
+    client_.poll_events(retry_interval);
+  }
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "tandemkv/client.h"
+
+namespace tandemkv {
+
+struct KeySelection {
+  std::vector<std::string> keys;
+  std::vector<std::string> key_prefixes;
+};
+
+// Delays other clients' writes to the selected records (G4, K5), and notes their versions (G1, K3).
+// The leaders may lose a lease, so only the versions are reliable.
+class SelectionLease {
+ public:
+  static constexpr std::chrono::seconds max_duration{5};
+
+  // client must have no I/O thread. It sends nothing yet.
+  SelectionLease(Client& client, const KeySelection& selection);
+  SelectionLease(const SelectionLease&) = delete;
+  SelectionLease& operator=(const SelectionLease&) = delete;
+  ~SelectionLease() { release_records(); }
+
+  // Takes or renews the lease. Returns the conditions that no selected record is written from now
+  // on. Two results are equal only if none was written in between.
+  Result<Request> acquire_records(std::chrono::milliseconds duration);
+  void release_records();
+  [[nodiscard]] std::size_t get_condition_count() const { return condition_count_; }
+  // A write to shard with this additional read passes the lease.
+  [[nodiscard]] Operation make_holder_operation(std::uint32_t shard) const {
+    return {.kind = OperationKind::GetVersion, .key = shard_keys_[shard], .integer = id_};
+  }
+
+ private:
+  // One request to one shard.
+  struct Batch {
+    Session session;
+    std::vector<Operation> reads;
+    Request request{Consistency::Strong};
+    Reply reply;
+  };
+
+  // Sends all batches at once. An empty duration_ms releases the lease.
+  void exchange_requests(const std::string& duration_ms);
+
+  Client& client_;
+  const KeySelection selection_;
+  const std::int64_t id_;
+  const std::vector<std::string> shard_keys_;  // Each selects the shard with its index.
+  std::vector<Batch> batches_;
+  std::size_t condition_count_ = 0;
+  bool is_acquired_ = false;
+};
+
+}  // namespace tandemkv
