@@ -50,6 +50,7 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
   }
   if (random_.draw_boolean(0.2)) {
     scans_.emplace(cluster, clients_, period / 20);
+    rollbacks_.emplace(cluster, clients_, period / 20);
   }
   if (random_.draw_boolean(0.3)) {
     subscriptions_.emplace(cluster, clients_, generator_.list_keys(), period / 4);
@@ -65,6 +66,7 @@ void Workload::start_burst() {
   }
   if (scans_) {
     scans_->start_step();
+    rollbacks_->start_step();
   }
   if (fences_) {
     fences_->start_write();
@@ -99,6 +101,7 @@ void Workload::check_liveness(Duration timeout) {
   is_active_ = false;
   if (scans_) {
     scans_->stop_traffic();
+    rollbacks_->stop_traffic();
   }
   if (fences_) {
     fences_->stop_traffic();

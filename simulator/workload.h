@@ -10,6 +10,7 @@
 #include "simulator/fence_workload.h"
 #include "simulator/idempotency_workload.h"
 #include "simulator/request_generator.h"
+#include "simulator/rollback_workload.h"
 #include "simulator/scan_workload.h"
 #include "simulator/subscription_workload.h"
 
@@ -72,6 +73,7 @@ class Workload {
   std::optional<IdempotencyWorkload> orders_;
   std::optional<CollectionWorkload> collections_;
   std::optional<ScanWorkload> scans_;
+  std::optional<RollbackWorkload> rollbacks_;
   std::optional<FenceWorkload> fences_;
   std::optional<SubscriptionWorkload> subscriptions_;
   Duration max_background_interval_;
