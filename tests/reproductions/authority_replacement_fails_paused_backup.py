@@ -2,7 +2,7 @@
 """The documented replacement of the authority makes a backup fail whose pipe pauses for seconds.
 
 Promise (docs/security.md): no request fails if every process has logged the last reload before each
-step. CHANGELOG.md: a backup to a slow pipe survives the replacement.
+step. security.md: a backup to a slow pipe survives the replacement.
 Steps: start a backup of 48 MB whose reader takes 0.8 MB/s. Run steps 1 and 2 of the replacement,
 and wait until the nodes and the backup have logged each. The reader pauses once the backup has
 logged step 2, as an upload does between two parts. Run step 3 after 3 s, and resume 12 s after

@@ -1,4 +1,4 @@
-"""The writes that have arrived on a closed connection run (CHANGELOG.md).
+"""The writes that have arrived on a closed connection run (docs/gateway.md).
 
 Steps: send a block with SELECT and a write, and 20 more writes, in one packet. Close the
 connection without reading.

@@ -1,6 +1,6 @@
 """The gateway runs only the first 256 writes that have arrived on a closed connection.
 
-Promise (CHANGELOG.md): the writes that have arrived on a closed connection run.
+Promise (docs/gateway.md): the writes that have arrived on a closed connection run.
 Steps: send 1,000 INCR commands (27 KB) in one call, wait until the gateway's host has acknowledged
 all bytes, and close the connection without reading.
 Expected: the counter reaches 1,000.

@@ -1,6 +1,6 @@
 """A node that fails during the rebuild of a damaged follower stops the shard's writes.
 
-Promise (CHANGELOG.md): a shard keeps committing during the rebuild of a damaged follower that its
+Promise (docs/rules): a shard keeps committing during the rebuild of a damaged follower that its
 quorum needs. docs/rules, D2: its entries then pause only for the last checkpoint.
 
 Steps, with 3 nodes and 1 shard. snapshot_bytes_per_second=1MiB makes 20 MB take as long as 4 GB do

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`cluster create` never adds cluster_id to the file of a cluster that has replaced a founder.
 
-Promise (CHANGELOG.md, upgrade from 0.3.0): once all nodes are upgraded, `tandemkv cluster create`
+Promise (docs/upgrade.md): once all nodes are upgraded, `tandemkv cluster create`
 adds `cluster_id` to the configuration. docs/operations.md: a removed founder is stopped, and stays
 in the configuration for ever.
 Steps: replace a founder and stop it. Run `cluster create` with a file without cluster_id, as an

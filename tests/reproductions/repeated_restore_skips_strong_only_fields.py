@@ -1,6 +1,6 @@
 """A repeated `restore` succeeds although shards have not stored the backup's strong_only_fields.
 
-Promise (CHANGELOG.md): `config set` and `restore` fail unless the leader and a majority of each
+Promise (docs): `config set` and `restore` fail unless the leader and a majority of each
 shard have stored the settings. The cluster refuses causal writes to a strong-only field.
 Steps: back up a cluster with strong_only_fields=["coins"]. Create another one of nine nodes with
 three replicas per shard, and cut nodes 4 to 6, which share their shards, off from the others. Every

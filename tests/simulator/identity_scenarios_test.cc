@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <gmock/gmock.h>
 
+#include "node/heartbeat.h"
 #include "simulator/cluster/foreign_disks.h"
 #include "tests/simulator/scenario_fixture.h"
 
@@ -63,8 +64,13 @@ TEST_F(IdentityScenario, RefusesForeignDiskWithHigherTerm) {
   }
   insert_foreign_disk(get_node(1));
   ASSERT_GT(get_node(1).find_replica(first_shard)->get_term(), get_successor(term));
+  const auto answer_count =
+      count_messages<Heartbeat>([&](const Envelope& envelope, const Heartbeat& heartbeat) {
+        return envelope.source == &get_node(1).get_host() && heartbeat.hears_receiver;
+      });
   run_for(3s);
 
+  EXPECT_EQ(*answer_count, 0) << "the foreign node has a link";
   EXPECT_TRUE(cluster_->has_foreign_disk(get_node(1)));
   EXPECT_EQ(read_value("owner"), "player:42");
 }
