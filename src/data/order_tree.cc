@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <utility>
 
 namespace tandemkv {
 namespace {
@@ -131,7 +133,7 @@ void OrderTree::write_node(std::uint64_t id, bool is_leaf, std::span<const Slot>
   }
   node_bytes_.clear_contents();
   for (const Slot& slot : slots) {
-    encode_fields(node_bytes_, slot.key);
+    encode_fields(node_bytes_, is_leaf || &slot != slots.data() ? slot.key : std::string_view());
     if (!is_leaf) {
       encode_fields(node_bytes_, slot.child_id);
     }
@@ -237,20 +239,35 @@ void OrderTree::insert_key(std::string_view key) {
   }
 }
 
+// Each lower bound stays a prefix of the first key below it, so that the tree keeps no part of an
+// erased member (docs/erasure.md).
 void OrderTree::erase_keys(std::size_t first_index, std::size_t key_count) {
   has_position_ = false;
   header_.item_count -= key_count;
   path_.back().index = first_index;
   std::size_t erased_slot_count = key_count;
+  // A prefix of the new first key below the node, until it has reached the slot with its bound.
+  std::optional<std::string> first_key;
   for (auto node = path_.rbegin(); node != path_.rend(); ++node) {
     std::vector<Slot>& slots = node->slots;
     if (erased_slot_count == 0) {
-      slots[node->index].key_count -= key_count;
-      write_counts(node->id, slots);
+      Slot& slot = slots[node->index];
+      slot.key_count -= key_count;
+      const std::optional<std::string> key =
+          node->index > 0 ? std::exchange(first_key, std::nullopt) : std::nullopt;
+      if (key && !key->starts_with(slot.key)) {
+        slot.key = shorten_separator(slot.key, *key);
+        write_node(node->id, /*is_leaf=*/false, slots);
+      } else {
+        write_counts(node->id, slots);
+      }
       continue;
     }
     const auto first_slot = slots.begin() + static_cast<std::ptrdiff_t>(node->index);
     slots.erase(first_slot, first_slot + static_cast<std::ptrdiff_t>(erased_slot_count));
+    if (node->index == 0 && !slots.empty()) {
+      first_key = slots.front().key;
+    }
     write_node(node->id, node->is_leaf, slots);
     erased_slot_count = slots.empty() ? 1 : 0;
   }

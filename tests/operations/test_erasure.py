@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import json
+import random
 import re
 import secrets
 import shutil
@@ -167,6 +168,33 @@ def test_purge_removes_record_that_has_just_expired():
         with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
             client.open_session().execute_request(
                 Request().set_field("presence", "email", secret).set_expiry("presence", 0.001))
+        cluster.run_client_command("purge")
+        assert find_copies(cluster, secret) == []
+
+
+@pytest.mark.parametrize("removal", ["ascending", "descending", "shuffled"])
+def test_purge_leaves_no_removed_member_in_tree_of_collection(removal):
+    secret = secrets.token_urlsafe(45)
+    # Neighbors share the secret, so the bounds between their nodes contain it.
+    members = [f"{group}:{secret}:{number:03}" for group in range(10) for number in range(300)]
+    other_members = [f"{group}:{name}" for group in range(10) for name in " ~"]
+    with run_small_cluster(1) as cluster:
+        with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
+            session = client.open_session()
+            for member in sorted(members + other_members):
+                session.execute_request(Request("causal").add_member("guild", "names", member)
+                                        .set_score("guild", "scores", member, 1)
+                                        .set_field("guild", member, "1"))
+            if removal == "shuffled":
+                random.Random(1).shuffle(members)
+            for member in reversed(members) if removal == "descending" else members:
+                session.execute_request(Request("causal").remove_member("guild", "names", member)
+                                        .remove_member("guild", "scores", member)
+                                        .delete_field("guild", member))
+            for field in ("names", "scores"):
+                for rank, member in enumerate(other_members):
+                    reply = session.execute_request(Request().get_rank("guild", field, member))
+                    assert reply.results[0].get_integer() == rank
         cluster.run_client_command("purge")
         assert find_copies(cluster, secret) == []
 
