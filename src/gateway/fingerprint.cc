@@ -23,11 +23,13 @@ std::vector<bool> mark_keywords(Arguments arguments) {
     if (has_name("lpos", "hscan", "sscan", "zscan") && index >= 3) {
       // Each option but NOVALUES has one value.
       is_marked[index] = !is_marked[index - 1] || is_keyword(arguments[index - 1], "novalues");
+    } else if (has_name("scan") && index >= 2) {
+      is_marked[index] = index % 2 == 0 || is_keyword(arguments[index - 1], "type");
     } else {
       is_marked[index] = index == 0 || (has_name("linsert") && index == 2) ||
                          (has_name("lmove", "blmove") && (index == 3 || index == 4)) ||
                          (has_name("zrange", "zrangebylex", "zrevrangebylex") && index >= 4) ||
-                         (has_name("script") && (index == 1 || is_keyword(arguments[1], "flush")));
+                         (has_name("script") && (index == 1 || !is_keyword(arguments[1], "load")));
     }
   }
   return is_marked;
@@ -56,11 +58,15 @@ Fingerprint compute_command_fingerprint(Arguments arguments) {
 
 // A library repeats an EVALSHA as EVAL after NOSCRIPT, so both have the same fingerprint.
 Fingerprint compute_script_fingerprint(std::string_view sha1, int database, Arguments arguments) {
-  std::uint64_t hash = hash_bytes(sha1) + database;
-  for (const std::string_view word : arguments) {
-    hash = add_word(hash, word);
-  }
-  return {hash, hash};
+  const auto compute_hash = [&](std::string_view spelling) {
+    std::uint64_t hash = hash_bytes(spelling) + database;
+    for (const std::string_view word : arguments) {
+      hash = add_word(hash, word);
+    }
+    return hash;
+  };
+  // Lower case is the usual spelling of sha1, for which both hashes are then equal.
+  return {compute_hash(sha1), compute_hash(absl::AsciiStrToLower(std::string(sha1)))};
 }
 
 }  // namespace tandemkv::gateway

@@ -1,5 +1,6 @@
 """Repeats of commands with several idempotency keys, in other letter cases, and across releases."""
 
+import hashlib
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,8 @@ import pytest
 from idempotency_vectors import VECTORS_PATH, export_keys, run_pipelines
 from resp_connection import RespConnection
 
+SCRIPT = "return(1)"
+SCRIPT_HASH = hashlib.sha1(SCRIPT.encode()).hexdigest().upper()
 PURCHASE = "APPLY IFATLEAST {key} gold 30 INCREMENT {key} gold -30"
 # One request, a procedure after WATCH, and a procedure because of one of its commands.
 BLOCK_STARTS = [["MULTI"], ["WATCH {key}", "MULTI"], ["MULTI", "INCRBYFLOAT {key}:float 1"]]
@@ -80,13 +83,17 @@ def test_racing_blocks_get_their_final_replies(gateway, second_gateway, connecti
     ["APPLY ID {k} BLMOVE {k} {k}:to RIGHT LEFT 1"], ["APPLY ID {k} LINSERT {k} BEFORE b x"],
     ["APPLY ID {k} BLPOP {k} 1"], ["WATCH {k}", "MULTI", "APPLY ID {k} RPUSH {k} c", "EXEC"],
     ["MULTI", "APPLY ID {k} LPOP {k}", "LPOS {k} b RANK 1 COUNT 2",
-     "SSCAN {k}:set 0 MATCH a* COUNT 9", "SCRIPT EXISTS 0", "EXEC"]])
+     "SSCAN {k}:set 0 MATCH a* COUNT 9", "SCRIPT EXISTS 0", "EXEC"],
+    ["MULTI", "APPLY ID {k} LPOP {k}", "SCAN 0 MATCH none COUNT 9 TYPE STRING", "EXEC"],
+    ["APPLY ID {k} EVALSHA " + SCRIPT_HASH + " 0"],
+    ["MULTI", "APPLY ID {k} LPOP {k}", "SCRIPT EXISTS " + SCRIPT_HASH, "EXEC"]])
 def test_repeat_ignores_case_of_names_and_keywords(connection, key, commands, is_first_upper):
     def send_commands(is_upper):
         lines = [(line if is_upper else line.lower()).format(k=key) for line in commands]
         return connection.run_pipeline(*lines)[-1]
 
     assert connection.run_pipeline(f"RPUSH {key} a b", f"SADD {key}:set a b") == [2, 2]
+    assert connection.run_command(f"SCRIPT LOAD {SCRIPT}") == SCRIPT_HASH.lower().encode()
     first_reply = send_commands(is_first_upper)
     assert not isinstance(first_reply, str)
     assert send_commands(not is_first_upper) == first_reply

@@ -31,3 +31,8 @@ A client or gateway of 0.3.3 looks for results only under the first key. So if a
 A reply that 0.3.3 stored for lower-case words is found only in that spelling.
 
 **Tests.** `SeveralKeysScenario`, the simulator's orders with up to four keys, and `tests/gateway/test_repeats.py`. Its vectors are the records and replies of release 0.3.3 for 56 commands and blocks.
+
+## Later cases
+
+A comparison of 105 commands in both letter cases, alone and in blocks, found three whose repeat still got `DUPLICATE`: the options of `SCAN` in a block, and the script's hash in `EVALSHA` and in `SCRIPT EXISTS`.
+They now count as keywords. The fingerprint as sent is unchanged.
