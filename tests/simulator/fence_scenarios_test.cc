@@ -341,6 +341,25 @@ TEST_F(FenceScenario, ContinuousFencesShareEntriesAndLetSlowWriteComplete) {
   }));
 }
 
+TEST_F(FenceScenario, ContinuousFencesLetWriteCompleteIfCommitTakesLongerThanTheirInterval) {
+  start_writer(/*use_witnesses=*/false);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.get_storage().set_extra_latency(DiskOperation::WalWrite, 300ms);
+  }
+  std::vector<PendingFence> fences;
+  PendingReply reply;
+  while (fences.size() < 100) {
+    fences.push_back(submit_fence());
+    run_for(50ms);
+    reply = reply ? reply : submit_request(writer_, make_set(Causal, "owner", "a"));
+  }
+
+  ASSERT_TRUE(reply->has_value()) << "refusal_count=" << *refusal_count_;
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(*refusal_count_, 1);
+  std::ranges::for_each(fences, [this](const PendingFence& fence) { wait_for_fence(fence); });
+}
+
 TEST_F(FenceScenario, AnswersWaitersWhenLaterRequestAppendsTheFence) {
   start_writer();
   std::vector<PendingFence> fences;

@@ -95,6 +95,11 @@ void RequestRules::run_attempt(Attempt& attempt) {
 void RequestRules::handle_commit() {
   std::erase_if(completed_indexes_,
                 [&](LogIndex index) { return index <= raft_.get_commit_index(); });
+  // R11: clients learn a fence's index only now, and each needs time to repeat its attempts.
+  if (next_fence_time_ == Instant::max() && latest_.get_fence_index() <= raft_.get_commit_index())
+      [[unlikely]] {
+    next_fence_time_ = environment_.clock.get_time() + min_fence_interval;
+  }
 }
 
 void RequestRules::run_timers() {
@@ -531,8 +536,7 @@ void RequestRules::run_fence(Attempt& attempt) {
                                        ? attempt.waiter->min_fence_index
                                        : log_.get_last_index() + 1;
   if (latest_.get_fence_index() < min_fence_index) {
-    const Instant now = environment_.clock.get_time();
-    if (now < next_fence_time_) {
+    if (environment_.clock.get_time() < next_fence_time_) {
       COVER_BRANCH("R10_fence_waits");
       gate_.await_admission(attempt);
       if (attempt.is_waiting) {
@@ -545,7 +549,7 @@ void RequestRules::run_fence(Attempt& attempt) {
       return;
     }
     executor_.append_entry({.kind = EntryKind::Fence});
-    next_fence_time_ = now + min_fence_interval;
+    next_fence_time_ = Instant::max();  // Until it commits.
     // A request that arrives just before the tick appends the fence that the waiters need.
     queues_.wake_admission_queue();
   }
