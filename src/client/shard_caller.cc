@@ -151,7 +151,7 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
                              !request.waits_for_lock && call.options.uses_witnesses &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
-  request.checksum = call.has_witness_records && context_.has_cluster_version(4)
+  request.checksum = is_witnessed(request.kind) && context_.has_cluster_version(4)
                          ? compute_request_checksum(request)
                          : 0;
   links_.send_request(*route.leader, request);

@@ -306,7 +306,7 @@ struct ClientRequest {
   // R10: one more than a commit index that the client knew when it sent this attempt, so a fence
   // that is requested afterwards has at least this index. 0 if no fence applies to the attempt.
   LogIndex fence_bound = 0;
-  std::uint32_t checksum = 0;  // S7: of a stamped request from cluster version 4 on, or else 0.
+  std::uint32_t checksum = 0;  // S7: of a strong write or prepare from version 4 on, or else 0.
 
   [[nodiscard]] bool is_fenced(LogIndex fence_index) const {
     return fence_bound != 0 && fence_index >= fence_bound;

@@ -1,7 +1,7 @@
 #pragma once
 
 // S7: a replay turns one witness's copy of a request into a new entry for all replicas, so that
-// copy needs the checksum of its author too.
+// copy needs the checksum of its author too. The same holds for the leader's copy.
 
 #include <cstdint>
 

@@ -70,14 +70,17 @@ TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedDependency)
   expect_replay_despite_change([](ClientRequest& request) { request.dependency = {Term{1}, 99}; });
 }
 
+// The second attempt has no stamp.
 TEST_F(WitnessChecksumScenario, LeaderDoesNotExecuteChangedRequest) {
   start_cluster();
   const TestSession session = open_session();
   std::string changed_operations;
+  int change_count = 0;
   rewrite_messages<ClientRequest>([&](ClientRequest& request) {
-    if (request.kind != RequestKind::StrongWrite || !changed_operations.empty()) {
+    if (request.kind != RequestKind::StrongWrite || change_count == 2) {
       return false;
     }
+    ++change_count;
     request.operations = changed_operations = change_owner(request.operations, '9');
     return true;
   });
@@ -86,7 +89,7 @@ TEST_F(WitnessChecksumScenario, LeaderDoesNotExecuteChangedRequest) {
       execute_request(session, make_set(Consistency::Strong, "owner", "player:42")).is_ok());
   get_network().end_faults();
 
-  EXPECT_FALSE(changed_operations.empty());
+  EXPECT_EQ(change_count, 2);
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
