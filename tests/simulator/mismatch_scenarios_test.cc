@@ -1,6 +1,7 @@
 // D4: the log carries a difference between replicas to every later leader.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/simulator/damage_fixture.h"
 
@@ -161,6 +162,10 @@ TEST_F(LoggedMismatchScenario, TwoStaleWitnessesStopReplayUntilClusterVersion4) 
   options_.cluster_version = 3;
   const PendingReply reply = fail_over_with_stale_witnesses();
   EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  const Reply other_reply =
+      execute_request(open_idle_session(), Request(Strong).get_field("~other", "f"));
+  // Known issue: the other records should be served meanwhile, as in release 0.3.3.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(other_reply.is_ok()), "other_reply");
   cluster_->raise_cluster_version();
 
   EXPECT_EQ(&wait_for_leader(), suspect_);
