@@ -170,7 +170,15 @@ void Maintenance::confirm_kept_results(LogIndex old_index) {
   const auto confirmations = std::make_shared<std::map<TransactionId, Confirmation>>();
   std::map<ShardId, std::vector<TransactionId>> transactions_by_participant;
   std::size_t id_count = 0;
+  std::vector<RequestId> unshared_ids;
   for (const auto& [id, kept] : latest.list_kept_results()) {
+    // No other shard needs it, and a client that still waits has had time to ask for it (D7).
+    if (kept->participants.empty()) {
+      if (kept->completion.index <= old_index) {
+        unshared_ids.push_back(id);
+      }
+      continue;
+    }
     const TransactionId transaction =
         kept->is_vote() ? kept->transaction : TransactionId{shard, id};
     // Before the decision, a shard that lacks the lock may still receive its prepare.
@@ -189,6 +197,10 @@ void Maintenance::confirm_kept_results(LogIndex old_index) {
       }
       id_count += missing_count;
     }
+  }
+  if (!unshared_ids.empty()) {
+    executor_.append_entry(
+        {.kind = EntryKind::DiscardResults, .detail = encode_to_string(unshared_ids)});
   }
   for (const auto& item : transactions_by_participant) {
     COVER_BRANCH("T4_confirmation_requested");

@@ -162,10 +162,57 @@ TEST_F(UnreplayedRequestScenario, ExpiresClientsAndRevivesNone) {
   EXPECT_EQ(state.get_committed().find_request({id.client, id.sequence + 1}).state,
             RequestState::Expired);
   EXPECT_EQ(read_value("owner"), "player:7");
+  wait_until("the outcome is discarded",
+             [&] { return state.get_committed().find_request(id).state == RequestState::Expired; });
   leader_->request_checkpoint();
   run_for(2s);
   EXPECT_THAT(
       leader_->get_storage().list_keys(state.get_cache().get_generation_prefix()),
+      testing::Not(testing::Contains(testing::HasSubstr(std::string(result_record_prefix)))));
+}
+
+TEST_F(UnreplayedRequestScenario, GivesOutcomeToClientThatHasExpiredMeanwhile) {
+  options_.settings.client_expiry = 10s;
+  start_with_cold_record();
+  const FilterId filter = drop_appends();
+  const FilterId replies = filter_messages<ClientReply>(
+      FilterAction::Drop,
+      [](const Envelope&, const auto& reply) { return reply.kind == ReplyKind::Fast; });
+  const PendingReply reply =
+      submit_request(session_, make_set(Strong, "owner", "player:7").set_timeout(100s));
+  wait_for_witness_records(followers_, 1);
+  fail_over_to_damaged_replicas(filter);
+  get_network().remove_filter(replies);
+  wait_for_unreplayed_request();
+  // The expiry of a later client raises the floor above the id of the write.
+  ASSERT_TRUE(
+      execute_request(open_idle_session(), Request(Strong).set_field(get_other_key(), "f", "2"))
+          .is_ok());
+  run_for(40s);
+  ASSERT_EQ(wait_for_leader()
+                .get_state(first_shard)
+                .get_committed()
+                .find_request(get_unreplayed_id())
+                .state,
+            RequestState::Expired);
+  restart_former_leader();
+
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::Ok);
+  EXPECT_EQ(read_value("owner"), "player:7");
+}
+
+TEST_F(UnreplayedRequestScenario, FreesResultThatTheWatermarkHasPassed) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7")
+                        .set_field(get_key(), "save", std::string(1000, 'x'))
+                        .get_field(get_key(), "save"));
+  restart_former_leader();
+  leader_->request_checkpoint();
+  run_for(2s);
+
+  EXPECT_THAT(
+      leader_->get_storage().list_keys(
+          leader_->get_state(first_shard).get_cache().get_generation_prefix()),
       testing::Not(testing::Contains(testing::HasSubstr(std::string(result_record_prefix)))));
 }
 

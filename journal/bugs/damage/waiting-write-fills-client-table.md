@@ -9,6 +9,8 @@ All shards of a node share that memory. A client takes about 200 bytes, twice on
 
 **Fix.** The write is now [a log entry](../../storage/replicated-damage.md#an-unreplayable-write-is-a-log-entry), whose replay ignores watermarks and expiries. So clients expire as usual.
 
-**Cost.** A client that is still asking for the write's outcome can expire meanwhile, and then never learns it (R7).
+**A client that awaits the outcome can expire meanwhile.** At first it then got `indeterminate`, although the replay had just computed its answer.
+A completion cannot hold that answer, since it would bring the client back without its watermark. The replay now stores a kept result without participants, which a lookup already prefers to an expiry.
+The leader discards it after four to eight `lock_timeout`, like any other. A waiting client repeats its request sooner than that. One that is cut off for that whole time still gets `indeterminate`, as R7 allows.
 
-**Test.** `UnreplayedRequestScenario.ExpiresClientsAndRevivesNone`.
+**Tests.** `UnreplayedRequestScenario.ExpiresClientsAndRevivesNone` and `GivesOutcomeToClientThatHasExpiredMeanwhile`.

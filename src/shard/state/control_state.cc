@@ -114,13 +114,17 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
     case EntryKind::TermLeader:
       break;
   }
-  if (is_forgotten && entry.result == result_record_marker) [[unlikely]] {
+  // An expired client may still await the outcome. One whose watermark has passed the id has it.
+  if (is_forgotten && find_request(entry.id).state == RequestState::Expired) [[unlikely]] {
+    keep_result(entry, index, {});
+  } else if (is_forgotten && entry.result == result_record_marker) [[unlikely]] {
     free_result(entry.id, index);
   }
 }
 
 void ControlState::keep_result(const Entry& entry, LogIndex index, KeptResult kept) {
-  kept.completion = {entry.id.sequence, index, false, entry.outcome, std::string(entry.result)};
+  kept.completion = {entry.id.sequence, index, entry.kind == EntryKind::Cancel, entry.outcome,
+                     std::string(entry.result)};
   kept_heap_bytes_ += get_heap_bytes(kept);
   has_extensions_ |= !kept.shared_outcome.empty();
   kept_results_[entry.id] = std::move(kept);
@@ -201,7 +205,8 @@ RequestLookup ControlState::find_request(const RequestId& id) const {
   if (lookup.state != RequestState::New && !lookup.completion) {
     if (const KeptResult* kept = find_kept_result(id)) {
       COVER_BRANCH("T4_kept_result_outlives_completion");
-      lookup = {RequestState::Executed, kept->completion};
+      lookup = {kept->completion.is_cancelled ? RequestState::Cancelled : RequestState::Executed,
+                kept->completion};
     }
   }
   return lookup;

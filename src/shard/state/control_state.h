@@ -18,6 +18,7 @@
 namespace tandemkv {
 
 // T4: the success of a part, kept until no other shard holds a lock of its transaction.
+// D7: without participants, the outcome of a deferred request whose client has expired.
 struct KeptResult {
   Completion completion;
   std::vector<ShardId> participants;  // The other shards.
