@@ -73,6 +73,6 @@ The leader now logs each such request, and the control state keeps them in order
 | A difference that `shard compare` or a backup sees | The command reports it, and the next scrub finds it |
 | A mismatch whose entry has not committed | As if the leader had crashed before the last hash |
 
-A copy of a replica's disk from before its rebuild, put back after the mismatch has ended, has the wrong cells again until the next scrub.
+A copy of a replica's disk from before its rebuild [could bring its wrong cells back](../bugs/damage/old-disk-revives-wrong-cells.md), so the control state also keeps the ended mismatches.
 
 **Tests.** `LoggedMismatchScenario`, `UnreplayedRequestScenario`, and `ConflictScenario` and `MissedConflictScenario` at both cluster versions.

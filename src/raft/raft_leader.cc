@@ -365,6 +365,12 @@ void RaftLeader::hand_over_if_unfit() {
   }
 }
 
+void RaftLeader::hand_over_to_intact_voter() {
+  if (transfer_target_ == NodeId::None && environment_.clock.get_time() >= next_yield_time_) {
+    transfer_leadership(progress_.choose_intact_successor());
+  }
+}
+
 bool RaftLeader::can_transfer_to(NodeId target) const {
   const FollowerLink* link = progress_.find_link(target);
   return is_serving() && link != nullptr && target != environment_.node_id && link->is_voter &&

@@ -77,6 +77,8 @@ class RaftLeader {
   [[nodiscard]] bool is_placement_current() const { return is_placement_current_; }
   // While is_frozen, no learner is promoted and no voter is removed.
   void freeze_voters(bool is_frozen) { are_voters_frozen_ = is_frozen; }
+  // Has no effect without such a voter, during a transfer, or soon after one has failed.
+  void hand_over_to_intact_voter();
 
   // V13: appends a view with the same members, whose commit proves that no later leader preceded
   // this call. Precondition: is_serving(), !is_paused(), and no view is pending.

@@ -385,7 +385,21 @@ void Replica::report_stale_records() {
   }
 }
 
+// D4. No other replica knows that these cells need a scrub, which in turn may need an absent voter.
+// A mismatch that is in force causes scrubs by itself, and needs the hashes of intact replicas.
+void Replica::check_confirmation() {
+  if (const ControlState& committed = state_.get_committed();
+      integrity_.predates_ended_mismatch(committed) && !committed.get_hash_mismatch().is_set())
+      [[unlikely]] {
+    integrity_.record_damage(CellCondition::Unconfirmed);
+    if (leader_) {
+      raft_.get_leader()->hand_over_to_intact_voter();
+    }
+  }
+}
+
 void Replica::run_timers() {
+  check_confirmation();
   if (leader_) {
     // A new voter would be a copy of one version, and a removal may erase another (D4).
     raft_.get_leader()->freeze_voters(get_hash_mismatch().is_set());

@@ -108,6 +108,7 @@ class Replica {
                               Operations operations);
   [[nodiscard]] ClientReply make_reply(ReplyKind kind, const ClientRequest& request) const;
   void report_stale_records();
+  void check_confirmation();
 
   const ShardEnvironment& environment_;
   Witness witness_;

@@ -316,8 +316,8 @@ void ShardLeader::append_hash_mismatch(const HashMismatch& mismatch) {
 // A conflict from before cluster version 4 is known only to some replicas.
 void ShardLeader::log_unlogged_mismatch() {
   const HashMismatch& logged = get_latest().get_hash_mismatch();
-  if (executor_.get_hash_mismatch().is_set() && !logged.is_set() &&
-      environment_.has_cluster_version(4)) [[unlikely]] {
+  if (raft_.has_unlogged_mismatch() && !logged.is_set() && environment_.has_cluster_version(4))
+      [[unlikely]] {
     HashMismatch mismatch = executor_.get_hash_mismatch();
     mismatch.marker_index = raft_.get_log().get_last_index();
     append_hash_mismatch(mismatch);

@@ -249,6 +249,82 @@ TEST_F(LoggedMismatchScenario, ConflictDoesNotEndForReplicaThatIsAbsentFromTheAg
   expect_recovery();
 }
 
+class OldDiskScenario : public LoggedMismatchScenario {
+ protected:
+  // Returns the disk of suspect_ with its wrong cells, from before any scrub has found them.
+  std::shared_ptr<const DiskImage> copy_disk_and_end_mismatch() {
+    start_with_frequent_scrubs();
+    const FilterId scrubs = drop_scrub_requests();
+    run_for(100ms);
+    lose_owner(*suspect_);
+    const auto image = suspect_->get_storage().copy_disk();
+    get_network().remove_filter(scrubs);
+    wait_for_rebuild(*suspect_);
+    return image;
+  }
+  void wait_for_rebuild(const SimulatedNode& node) {
+    wait_for_condition(node, CellCondition::Diverged);
+    wait_for_condition(node, CellCondition::Intact);
+    expect_recovery();
+  }
+  void restore_suspect(const DiskImage& image) {
+    drop_scrub_requests();
+    suspect_->stop_process(Failure::PowerLoss);
+    suspect_->get_storage().restore_disk(image);
+    suspect_->start_process();
+    wait_until("it is verified", [&] { return cluster_->is_verified_everywhere(*suspect_); });
+    ASSERT_EQ(suspect_->get_state(first_shard).get_generation(), 0);
+  }
+  void expect_refusal_and_repair() {
+    elect_suspect();
+    expect_refused_owner();
+    EXPECT_TRUE(
+        execute_request(open_idle_session(), Request(Strong).get_field("~third", "f")).is_ok());
+    cluster_->end_faults();
+    wait_until(
+        "it is rebuilt", [&] { return suspect_->get_state(first_shard).get_generation() > 0; },
+        120s);
+    expect_recovery();
+  }
+};
+
+TEST_F(OldDiskScenario, ServesNoRecordOfMismatchThatHasEnded) {
+  restore_suspect(*copy_disk_and_end_mismatch());
+  complete_checkpoint(*suspect_);
+  restart_node(*suspect_);
+  run_for(1s);
+
+  EXPECT_EQ(get_condition(*suspect_), CellCondition::Unconfirmed);
+  expect_refusal_and_repair();
+}
+
+TEST_F(OldDiskScenario, HandsOverToConfirmedReplicaWhileTheThirdIsDown) {
+  restore_suspect(*copy_disk_and_end_mismatch());
+  elect_suspect();
+  get_network().end_faults();
+  wait_until("the other one leads", [&] { return followers_.back()->is_serving(first_shard); });
+
+  EXPECT_EQ(read_value("owner"), "player:42");
+  write_value("coins", "150");
+  expect_recovery();
+}
+
+TEST_F(OldDiskScenario, ServesNoRecordOfEarlierMismatchAfterAnotherOne) {
+  const auto image = copy_disk_and_end_mismatch();
+  SimulatedNode& other = *followers_.back();
+  complete_checkpoint(other);
+  const std::string& prefix = other.get_state(first_shard).get_cache().get_generation_prefix();
+  for (const std::string& key : other.get_storage().list_keys(prefix)) {
+    if (key.find("~other") != std::string::npos) {
+      other.get_storage().lose_key(key);
+    }
+  }
+  wait_for_rebuild(other);
+  restore_suspect(*image);
+
+  expect_refusal_and_repair();
+}
+
 // The absent replica keeps the mismatch in force, but only for itself.
 TEST_F(LoggedMismatchScenario, KeepsWriteOfConfirmedLeaderThroughFailover) {
   options_.replica_count = 5;

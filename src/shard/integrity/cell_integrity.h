@@ -33,10 +33,15 @@ class CellIntegrity {
   [[nodiscard]] LogIndex get_confirmed_index() const {
     return confirmed_generation_ == state_.get_generation() ? confirmed_index_ : 0;
   }
+  // All members have agreed since a mismatch, but these cells may be from a disk copy before that.
+  [[nodiscard]] bool predates_ended_mismatch(const ControlState& state) const {
+    return get_confirmed_index() < state.get_past_mismatches().marker_index;
+  }
   // Returns the records of which this replica may have a wrong version, and must therefore not use
   // (D4). state is its committed or its latest one.
   [[nodiscard]] const HashMismatch& get_hash_mismatch(const ControlState& state) const {
-    const HashMismatch& logged = state.get_hash_mismatch();
+    const HashMismatch& logged =
+        predates_ended_mismatch(state) ? state.get_past_mismatches() : state.get_hash_mismatch();
     return logged.is_set() && get_confirmed_index() < logged.marker_index ? logged
                                                                           : unlogged_mismatch_;
   }

@@ -102,7 +102,7 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       has_extensions_ = true;
       break;
     case EntryKind::HashMismatch:
-      hash_mismatch_ = decode_trusted<HashMismatch>(entry.detail);
+      apply_hash_mismatch(decode_trusted<HashMismatch>(entry.detail));
       has_extensions_ = true;
       break;
     case EntryKind::UnreplayedRequest:
@@ -151,6 +151,16 @@ void ControlState::apply_decision(const DecisionDetail& detail, FreedResults fre
     discard_kept_result(locks_.find_item(detail.transaction)->prepare_id, freed_results);
   }
   erase_lock(detail.transaction);
+}
+
+void ControlState::apply_hash_mismatch(HashMismatch mismatch) {
+  const LogIndex ended_index =
+      std::max(past_mismatches_.marker_index, mismatch.is_set() ? 0 : hash_mismatch_.marker_index);
+  if (mismatch.is_set()) {
+    past_mismatches_.apply_verdict(mismatch, /*has_all_members=*/false);
+  }
+  past_mismatches_.marker_index = ended_index;
+  hash_mismatch_ = std::move(mismatch);
 }
 
 void ControlState::insert_lock(const TransactionId& transaction, Lock lock) {
@@ -225,12 +235,12 @@ std::string ControlState::encode_state() const {
   }
   encode_extensions(buffer);
   // Replicas of cluster version 3 must decode the state, and compute the same hash.
-  const bool has_damage = hash_mismatch_.is_set() || !unreplayed_.is_empty();
+  const bool has_damage = past_mismatches_.is_set() || !unreplayed_.is_empty();
   if (fence_index_ != 0 || has_damage) {
     encode_fields(buffer, fence_index_);
   }
   if (has_damage) {
-    encode_fields(buffer, hash_mismatch_, unreplayed_.get_requests());
+    encode_fields(buffer, hash_mismatch_, unreplayed_.get_requests(), past_mismatches_);
   }
   return std::string(buffer.get_view());
 }
@@ -303,6 +313,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
   decoder.visit_added(state.hash_mismatch_);
   std::vector<UnreplayedRequest> unreplayed_requests;
   decoder.visit_added(unreplayed_requests);
+  decoder.visit_added(state.past_mismatches_);
   for (UnreplayedRequest& request : unreplayed_requests) {
     state.unreplayed_.add_request(std::move(request));
   }

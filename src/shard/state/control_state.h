@@ -99,6 +99,9 @@ class ControlState {
   [[nodiscard]] LogIndex get_fence_index() const { return fence_index_; }
   // Whether it applies to a given replica is for CellIntegrity::get_hash_mismatch to say (D4).
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const { return hash_mismatch_; }
+  // The records of every mismatch so far. Its marker_index is that of the last one that has ended,
+  // or 0. An old copy of a disk can bring back a wrong version of them (D4).
+  [[nodiscard]] const HashMismatch& get_past_mismatches() const { return past_mismatches_; }
   [[nodiscard]] const UnreplayedRequests& get_unreplayed() const { return unreplayed_; }
 
   // Equal states have equal encodings.
@@ -111,6 +114,7 @@ class ControlState {
   void keep_result(const Entry& entry, LogIndex index, KeptResult kept);
   void apply_yes_vote(const Entry& entry, LogIndex index);
   void apply_decision(const DecisionDetail& detail, FreedResults freed_results);
+  void apply_hash_mismatch(HashMismatch mismatch);
   void encode_extensions(ByteBuffer& output) const;
   void decode_extensions(Decoder& decoder);
   void discard_kept_result(const RequestId& id, FreedResults freed_results);
@@ -126,6 +130,7 @@ class ControlState {
   Epoch entry_epoch_ = Epoch::None;
   LogIndex fence_index_ = 0;
   HashMismatch hash_mismatch_;
+  HashMismatch past_mismatches_;
   UnreplayedRequests unreplayed_;
   bool has_extensions_ = false;  // Part of the encoding, whose hash the replicas compare.
 };
