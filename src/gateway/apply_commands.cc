@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/keys.h"
 #include "gateway/command_table.h"
+#include "gateway/procedure.h"
 #include "gateway/record_layout.h"
 
 namespace tandemkv::gateway {
@@ -125,21 +126,29 @@ bool take_idempotency_key(Command& command, Arguments& words) {
   return true;
 }
 
+// As a procedure it looks up the idempotency key first, since release 0.3.3 applied such a command.
+Task<> refuse_ambiguous_set(Transaction& /*transaction*/, const Words& /*arguments*/,
+                            RespWriter& /*writer*/) {
+  throw CommandError{
+      fmt::format("ERR SET after APPLY ID is the operation SET key field value, but its arguments "
+                  "are those of the Redis command; {}. To write a field, use APPLY ID <unique key> "
+                  "HSET",
+                  block_advice),
+      /*is_final=*/false};
+}
+
 // The operations SET and PEXPIRE have the names of Redis writes, which a key may precede too.
 // Returns false unless words, which follow such a key, are one of those commands.
 bool translate_shared_name(Command& command, Arguments words) {
   // SET key value NX is also the operation SET key field value. Either reading could do harm: one
   // gives a lock to every caller, and the other replaces a record.
   if (is_keyword(words[0], "set") && words.size() >= 3 &&
-      are_set_options(command, words.subspan(3))) {
-    command.set_error(fmt::format(
-        "ERR SET after APPLY ID is the operation SET key field value, but its arguments are those "
-        "of the Redis command; {}. To write a field, use APPLY ID <unique key> HSET",
-        block_advice));
+      are_set_options(command, words.subspan(3)) && !command.select_legacy_form()) {
+    add_procedure(command).body = refuse_ambiguous_set;
     return true;
   }
   // Both readings have the same effect, but the renewal of an expired lock must not get OK.
-  if (is_keyword(words[0], "pexpire") && words.size() == 3) {
+  if (is_keyword(words[0], "pexpire") && words.size() == 3 && !command.select_legacy_form()) {
     const Operation operation = take_operation(command, words).value();
     command.add_conditional({OperationKind::RequirePrefix, operation.key},
                             [&] { command.add_operation(replace_passed_deadline(operation)); });

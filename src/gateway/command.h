@@ -168,6 +168,13 @@ class Command {
   void reply_with_integer(std::size_t index);  // 0 if there is no value.
   void reply_with_condition(std::size_t index);
 
+  // A handler calls it where its plan differs from that of release 0.3.3, and builds the latter if
+  // the result is true. See Plan::legacy_plan.
+  bool select_legacy_form() {
+    has_legacy_form = true;
+    return is_legacy;
+  }
+
   // Encodes the operations, whose views must still be valid, into plan.
   void finish_plan();
 
@@ -177,6 +184,8 @@ class Command {
   Plan plan;
   bool has_transient_error = false;  // The commands behind this one must not run (L2).
   bool follows_session_require = false;
+  bool has_legacy_form = false;
+  bool is_legacy = false;
 
  private:
   absl::InlinedVector<Operation, 8> operations_;

@@ -55,6 +55,18 @@ Plan make_failure_plan(const Command& command, std::string_view error) {
   return plan;
 }
 
+void add_legacy_plan(Command& command, Arguments arguments, const CommandDefinition& definition) {
+  Command legacy(arguments, command.plan.request.get_consistency(), command.state,
+                 command.environment);
+  legacy.is_legacy = true;
+  run_definition(legacy, definition);
+  legacy.finish_plan();
+  if (legacy.get_error().empty()) {
+    legacy.plan.protocol = command.state.protocol;
+    command.plan.set_legacy_plan(std::move(legacy.plan));
+  }
+}
+
 // As in Redis, an EXEC that is refused discards its block.
 Plan refuse_exec(Command& command, std::string_view reason) {
   if (command.state.transaction) {
@@ -144,6 +156,9 @@ Plan translate_command(Arguments arguments, ConnectionState& state,
   } else {
     run_definition(command, *definition);
     command.finish_plan();
+    if (command.has_legacy_form && (state.transaction || command.plan.has_idempotency_key)) {
+      add_legacy_plan(command, arguments, *definition);
+    }
   }
   const bool is_queued = state.transaction && (definition == nullptr ||
                                                definition->kind != CommandKind::TransactionControl);

@@ -14,6 +14,7 @@
 #include "gateway/pipeline_merge.h"
 #include "gateway/receiver_counts.h"
 #include "gateway/shard_reads.h"
+#include "gateway/stored_reply.h"
 #include "gateway/transaction.h"
 #include "gateway/unresolved_writes.h"
 #include "gateway/waiting_pops.h"
@@ -287,6 +288,7 @@ void Connection::refuse_plan(Plan& plan, std::string_view error, bool is_indeter
   plan.refusal = error;
   plan.format_reply = nullptr;
   plan.procedure = nullptr;
+  plan.legacy_plan = nullptr;
   plan.selected_database.reset();
   plan.needs_key_lookup = plan.has_idempotency_key && !is_indeterminate;
   const Request released = std::exchange(plan.request, Request());
@@ -375,7 +377,7 @@ bool Connection::start_first_plan() {
         [](const Plan& plan, RespWriter& writer) { writer.write_error(plan.refusal); });
   } else if (first.action == Plan::Action::FlushSession) {
     flush_writes();
-  } else if (first.action == Plan::Action::RunProcedure ||
+  } else if (first.action == Plan::Action::RunProcedure || first.legacy_plan ||
              (first.has_mutation &&
               !services_.environment.waiting_pops.find_affected_keys(first.request).keys.empty())) {
     run_procedure();
@@ -401,6 +403,7 @@ DetachedTask Connection::run_procedure() {
   RespWriter writer(output, plan.protocol);
   Reply reply;  // That of the plan's request if it has no procedure, or else only a failure.
   std::string transient_error;
+  bool is_refused = false;
   // A procedure that ended at once would call run_plans from within itself.
   co_await context.wait_until(clock_.get_time());
   try {
@@ -418,11 +421,23 @@ DetachedTask Connection::run_procedure() {
     output.clear_contents();
     writer.write_error(plan.format_error(error.text));
     transient_error = plan.has_mutation && error.is_transient ? plan.format_error(error.text) : "";
+    is_refused = !error.is_transient;
   } catch (const RequestFailure& error) {
     reply.status = error.status;
   }
+  bool is_legacy_repeat = false;
+  if (plan.legacy_plan && (is_refused || reply.status.code == ErrorCode::Duplicate ||
+                           reply.status.code == ErrorCode::InvalidArgument)) {
+    try {
+      is_legacy_repeat = co_await has_stored_outcome(context, *plan.legacy_plan);
+    } catch (const RequestFailure& error) {
+      reply = {error.status};
+    }
+  }
   procedure_context_ = nullptr;
-  if (!transient_error.empty()) {
+  if (is_legacy_repeat) {
+    run_legacy_plan();
+  } else if (!transient_error.empty()) {
     running_count_ = 0;
     refuse_plan(plans_.front(), transient_error);
     interrupt_pipeline();
@@ -436,6 +451,17 @@ DetachedTask Connection::run_procedure() {
   } else {
     finish_request(reply);
   }
+}
+
+void Connection::run_legacy_plan() {
+  Plan& plan = plans_.front();
+  Plan legacy_plan = std::move(*plan.legacy_plan);
+  legacy_plan.byte_count = plan.byte_count;
+  legacy_plan.arrival_time = plan.arrival_time;
+  legacy_plan.selected_database = plan.selected_database;
+  plan = std::move(legacy_plan);
+  running_count_ = 0;
+  run_plans();
 }
 
 // A flush conflicts with every write that precedes it. Below cluster version 4, and without a

@@ -93,6 +93,8 @@ class Connection {
   void finish_publications(const Reply& success);
   // Also runs a request that must be ordered with blocked pops.
   DetachedTask run_procedure();
+  // Replaces the first plan with its legacy_plan.
+  void run_legacy_plan();
   void abandon_procedure();
   void handle_reply(const Reply& reply, bool has_write_failed = false);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and

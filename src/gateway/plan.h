@@ -37,6 +37,14 @@ struct Publication {
   std::optional<std::int64_t> receiver_count;  // If unset, the reply has the present one.
 };
 
+// Makes a Plan copyable.
+struct EncodedReply : ByteBuffer {
+  EncodedReply() = default;
+  EncodedReply(const EncodedReply& other) : ByteBuffer() { append_bytes(other.get_view()); }
+  EncodedReply(EncodedReply&&) = default;
+  EncodedReply& operator=(EncodedReply&&) = default;
+};
+
 // One command, or one MULTI block, translated into what the connection must do and reply.
 // It refers to no input buffer, and is independent of the stored data.
 struct Plan {
@@ -57,6 +65,11 @@ struct Plan {
   [[nodiscard]] bool is_plain_write() const { return has_mutation && !has_idempotency_key; }
   [[nodiscard]] bool affects_later_writes() const { return is_watch || selected_database; }
 
+  void set_legacy_plan(Plan plan) {
+    byte_count += sizeof(Plan) + plan.byte_count;
+    legacy_plan = std::make_shared<Plan>(std::move(plan));
+  }
+
   // Returns the reply text for an error that prevents all effects of the plan.
   [[nodiscard]] std::string format_error(std::string_view error) const;
   void write_success(Results results, RespWriter& writer) const;
@@ -65,13 +78,16 @@ struct Plan {
 
   Action action = Action::WriteReply;
   Protocol protocol = Protocol::Resp2;
-  ByteBuffer encoded_reply;
+  EncodedReply encoded_reply;
   Request request;
   std::size_t operation_count = 0;
   std::size_t byte_count = 0;  // Of request and encoded_reply, as translated.
   ReplyFormatter format_reply;
   std::vector<FailureRule> failure_rules;
   std::shared_ptr<Procedure> procedure;
+  // As release 0.3.3 translated it, if that differs. An outcome which that release has stored has
+  // the fingerprint and the results of this plan, so it answers the repeats.
+  std::shared_ptr<Plan> legacy_plan;
   std::vector<std::shared_ptr<Publication>> publications;
   ShardId shard{};                // Of the first operation.
   std::uint64_t fence_round = 0;  // The first that covers a flush. 0 if it needs none.

@@ -87,10 +87,25 @@ void translate_ping(Command& command) {
   }
 }
 
-Task<> write_time(Transaction& transaction, const Words& /*arguments*/, RespWriter& writer) {
-  const ClusterTime::UnixTime time = co_await transaction.read_time();
+void write_unix_time(ClusterTime::UnixTime time, RespWriter writer) {
   writer.write_bulk_array(std::array{std::to_string(time.count() / std::micro::den),
                                      std::to_string(time.count() % std::micro::den)});
+}
+
+Task<> write_cluster_time(Transaction& transaction, const Words& /*arguments*/,
+                          RespWriter& writer) {
+  const ClusterTime::UnixTime time = co_await transaction.read_time();
+  write_unix_time(time, writer);
+}
+
+void translate_time(Command& command) {
+  if (command.select_legacy_form()) {  // That release did not store this reply.
+    write_unix_time(
+        std::chrono::floor<ClusterTime::UnixTime>(command.environment.clock.get_wall_time()),
+        command.get_writer());
+  } else {
+    add_procedure(command).body = write_cluster_time;
+  }
 }
 
 void translate_quit(Command& command) {
@@ -228,7 +243,7 @@ CommandDefinitions get_server_commands() {
       {"auth", -2, Standalone, {}, reject_password},
       {"ping", -1, Local, {}, translate_ping},
       {"echo", 2, Local, {}, translate_ping},
-      {"time", 1, Read, {}, translate_read_procedure<write_time>},
+      {"time", 1, Read, {}, translate_time},
       {"quit", -1, TransactionControl, {}, translate_quit},
       {"select", 2, Local, {}, translate_select},
       {"client", -2, Standalone, {}, translate_client},

@@ -128,8 +128,9 @@ void add_range_count(Command& command, OperationKind kind, const Range& range) {
   }
 }
 
-bool has_name_bound(const Range& range) {
-  return range.unit == Unit::Name && (range.minimum || range.maximum);
+bool needs_name_procedure(Command& command, const Range& range) {
+  return range.unit == Unit::Name && (range.minimum || range.maximum) &&
+         !command.select_legacy_form();
 }
 
 // Reads the whole set, and returns the members that the bounds, offset and limit of range select.
@@ -232,7 +233,7 @@ void translate_range(Command& command) {
     command.set_error("ERR syntax error, WITHSCORES not supported in combination with BYLEX");
   }
   parse_bounds(command, range);
-  if (has_name_bound(range)) {
+  if (needs_name_procedure(command, range)) {
     add_name_range_procedure(command, OperationKind::GetRange, range);
     return;
   }
@@ -251,8 +252,8 @@ template <OperationKind kind, Unit unit>
 void translate_range_count(Command& command) {
   Range range{unit};
   parse_bounds(command, range);
-  has_name_bound(range) ? add_name_range_procedure(command, kind, range)
-                        : add_range_count(command, kind, range);
+  needs_name_procedure(command, range) ? add_name_range_procedure(command, kind, range)
+                                       : add_range_count(command, kind, range);
 }
 
 template <Direction direction>

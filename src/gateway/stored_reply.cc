@@ -50,6 +50,9 @@ Task<KeyRecord> read_key_record(ProcedureContext& context, const Plan& plan,
   if (!reply.results[0].value) {
     co_return KeyRecord();
   }
+  if (!plan.procedure) {
+    co_return KeyRecord{get_key_state(*reply.results[0].value, compute_fingerprint(plan.request))};
+  }
   const KeyState state = get_key_state(*reply.results[0].value);
   if (state != KeyState::Replaced &&
       reply.results[3].value == hash_key_list(plan.request.get_idempotency_keys())) {
@@ -95,6 +98,14 @@ std::string convert_reply(std::string_view reply, Protocol protocol) {
 }
 
 }  // namespace
+
+Task<bool> has_stored_outcome(ProcedureContext& context, const Plan& plan) {
+  if (!validate_idempotency_keys(plan.request.get_idempotency_keys()).is_ok()) {
+    co_return false;
+  }
+  const KeyRecord record = co_await read_key_records(context, plan);
+  co_return record.state == KeyState::Repeated;
+}
 
 Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, const Plan& plan) {
   const std::vector<IdempotencyKey>& keys = plan.request.get_idempotency_keys();

@@ -7,6 +7,9 @@
 
 namespace tandemkv::gateway {
 
+// Whether an idempotency key of plan holds the outcome of an earlier send. It needs no procedure.
+Task<bool> has_stored_outcome(ProcedureContext& context, const Plan& plan);
+
 // Returns the reply for plan if one of its idempotency keys is used.
 Task<std::optional<std::string>> find_stored_reply(ProcedureContext& context, const Plan& plan);
 

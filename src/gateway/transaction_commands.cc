@@ -78,6 +78,34 @@ void add_block_procedure(Command& command, std::vector<Plan> parts) {
   };
 }
 
+void translate_block(Command& command, std::vector<Plan> parts,
+                     const std::shared_ptr<WatchedKeys>& watched_keys) {
+  if (watched_keys || has_procedure(parts)) {
+    add_block_procedure(command, std::move(parts));
+    command.plan.procedure->watched_keys = watched_keys;
+  } else {
+    command.plan = combine_transaction(std::move(parts));
+  }
+}
+
+// See Plan::legacy_plan.
+std::optional<Plan> make_legacy_block(const Command& command, const std::vector<Plan>& parts,
+                                      const std::shared_ptr<WatchedKeys>& watched_keys) {
+  if (std::ranges::none_of(parts, &Plan::has_idempotency_key) ||
+      std::ranges::none_of(parts, [](const Plan& part) { return part.legacy_plan != nullptr; })) {
+    return std::nullopt;
+  }
+  std::vector<Plan> legacy_parts;
+  legacy_parts.reserve(parts.size());
+  for (const Plan& part : parts) {
+    legacy_parts.push_back(part.legacy_plan ? *part.legacy_plan : part);
+  }
+  Command legacy(command.arguments, Consistency::Strong, command.state, command.environment);
+  translate_block(legacy, std::move(legacy_parts), watched_keys);
+  legacy.plan.protocol = command.state.protocol;
+  return std::move(legacy.plan);
+}
+
 void translate_exec(Command& command) {
   std::optional<OpenTransaction> transaction = std::exchange(command.state.transaction, {});
   if (!transaction) {
@@ -89,11 +117,12 @@ void translate_exec(Command& command) {
   if (transaction->has_error) {
     command.has_transient_error = transaction->has_transient_error;
     command.set_error("EXECABORT Transaction discarded because of previous errors.");
-  } else if (watched_keys || has_procedure(transaction->plans)) {
-    add_block_procedure(command, std::move(transaction->plans));
-    command.plan.procedure->watched_keys = watched_keys;
   } else {
-    command.plan = combine_transaction(std::move(transaction->plans));
+    std::optional<Plan> legacy_plan = make_legacy_block(command, transaction->plans, watched_keys);
+    translate_block(command, std::move(transaction->plans), watched_keys);
+    if (legacy_plan) {
+      command.plan.set_legacy_plan(std::move(*legacy_plan));
+    }
   }
   if (database != transaction->earlier_database) {
     command.plan.selected_database = database;

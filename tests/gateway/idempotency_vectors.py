@@ -4,6 +4,7 @@ To write that file, run this module with the programs of a release:
 TANDEMKV_BIN_DIRECTORY=RELEASE/build/bin PYTHONPATH=tests/support python3 THIS_FILE
 """
 
+import itertools
 import json
 import pathlib
 
@@ -35,6 +36,30 @@ BLOCKS = [
 ]
 
 
+# Release 0.3.3 translated these into other operations, so only its outcomes are pinned.
+CHANGED_PIPELINES = [
+    ["KEY PEXPIRE player 99999999"], ["KEY PEXPIRE absent 1000"], ["KEY SET player country XX"],
+    ["KEY ZREMRANGEBYLEX names [a [b"], ["KEY ZREMRANGEBYLEX player [a [b"],
+    ["MULTI", "KEY SET player method get", "INCR counter", "PUBLISH channel text", "EXEC"],
+    ["MULTI", "KEY PEXPIRE player 99999999", "APPLY IFRECORD absent", "EXEC"],
+    ["MULTI", "KEY", "INCR counter", "ZRANGEBYLEX names [a +", "PING", "KEY", "EXEC"],
+    ["MULTI", "KEY", "INCRBYFLOAT counter 1", "ZLEXCOUNT names - (z", "TIME", "EXEC"],
+    ["WATCH player", "MULTI", "KEY", "INCR counter", "TIME", "EXEC"],
+    ["MULTI", "KEY", "INCR counter", "TIME", "EXEC"],
+]
+
+
+def run_changed_pipelines(cluster) -> list[str]:
+    """Returns the last reply of each."""
+    numbers = itertools.count()
+    with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+        replies = [connection.run_pipeline(*(
+            line.replace("KEY", f"APPLY ID changed:{next(numbers)} PX {TIME_TO_LIVE_MS}")
+            for line in pipeline))[-1] for pipeline in CHANGED_PIPELINES]
+    # A block without a procedure stored only the results of its operations.
+    return [*map(repr, replies[:-1]), repr(replies[-1][:-1])]
+
+
 def list_pipelines() -> list[list[str]]:
     def make_key(*name: object) -> str:
         return f"APPLY ID {':'.join(map(str, name))} PX {TIME_TO_LIVE_MS}"
@@ -63,6 +88,11 @@ if __name__ == "__main__":
     with run_cluster("--nodes", "1", "--shards", "4") as release_cluster:
         vectors = {"replies": run_pipelines(release_cluster),
                    "records": export_keys(release_cluster)}
+        with start_gateway(release_cluster) as gateway, RespConnection(gateway.port) as connection:
+            connection.run_command("ZADD names 0 a 0 b 0 c")
+        vectors["changed_replies"] = run_changed_pipelines(release_cluster)
+        vectors["changed_records"] = [record for record in export_keys(release_cluster)
+                                      if record not in vectors["records"]]
     VECTORS_PATH.write_text("{" + ",\n".join(
         f'"{name}": [\n' + ",\n".join(map(json.dumps, items)) + "]"
         for name, items in vectors.items()) + "}\n")

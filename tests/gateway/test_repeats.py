@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from idempotency_vectors import VECTORS_PATH, export_keys, run_pipelines
+from gateway_process import start_gateway
+from idempotency_vectors import VECTORS_PATH, export_keys, run_changed_pipelines, run_pipelines
 from resp_connection import RespConnection
 
 SCRIPT = "return(1)"
@@ -123,6 +124,18 @@ def test_outcomes_of_release_answer_repeats(make_cluster, tmp_path):
     cluster = make_cluster("--nodes", "1", "--shards", "3")
     cluster.run_client_command("import", tmp_path / "keys.jsonl")
     assert run_pipelines(cluster) == vectors["replies"]
+    assert cluster.run_client_command("scan") == ""
+
+
+def test_outcomes_of_release_answer_repeats_of_changed_commands(make_cluster, tmp_path):
+    vectors = json.loads(VECTORS_PATH.read_text())
+    (tmp_path / "keys.jsonl").write_text("\n".join(map(json.dumps, vectors["changed_records"])))
+    cluster = make_cluster("--nodes", "1", "--shards", "3")
+    cluster.run_client_command("import", tmp_path / "keys.jsonl")
+    assert run_changed_pipelines(cluster) == vectors["changed_replies"]
+    with start_gateway(cluster) as gateway, RespConnection(gateway.port) as connection:
+        for command in ("PEXPIRE player 1", "SET player me NX", "ZREMRANGEBYLEX names [a [c"):
+            assert connection.run_command(f"APPLY ID changed:0 {command}").startswith("DUPLICATE")
     assert cluster.run_client_command("scan") == ""
 
 
