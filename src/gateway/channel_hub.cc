@@ -162,31 +162,9 @@ void ChannelHub::remove_connection(ConnectionId connection) {
   }
 }
 
-Instant ChannelHub::close_stuck_subscribers() {
-  // Output normally moves to a file at once. A subscriber that reads empties its own in this time.
-  constexpr Duration output_timeout = std::chrono::milliseconds(250);
-  const Instant now = environment_.clock.get_time();
-  if (!environment_.memory_budget.is_full(MemoryPool::Output)) {
-    output_deadline_ = Instant::max();
-  } else if (now < output_deadline_) {
-    output_deadline_ = std::min(output_deadline_, now + output_timeout);
-  } else {
-    output_deadline_ = now + output_timeout;
-    std::map<ConnectionId, std::size_t> unsent_bytes;
-    std::size_t max_byte_count = 0;
-    for (const auto& [connection, topic] : topics_) {
-      unsent_bytes[connection] = streams_.get_queued_bytes(connection);
-      max_byte_count = std::max(max_byte_count, unsent_bytes[connection]);
-    }
-    for (const auto& [connection, byte_count] : unsent_bytes) {
-      if (byte_count > max_byte_count / 2) {
-        spdlog::warn("closing subscriber {}, which has {} unread bytes, to free memory for replies",
-                     streams_.describe_remote(connection), byte_count);
-        streams_.fail_connection(connection, {});
-      }
-    }
-  }
-  return output_deadline_;
+bool ChannelHub::is_subscriber(ConnectionId connection) const {
+  const auto entry = topics_.lower_bound({connection, ""});
+  return entry != topics_.end() && entry->first == connection;
 }
 
 void ChannelHub::handle_notification(Feed& feed, const Notification& notification) {

@@ -50,10 +50,7 @@ class ChannelHub {
   Task<> add_subscriber(ProcedureContext& context, const Words& topics);
   void remove_subscriber(ConnectionId connection, const std::string& topic);
   void remove_connection(ConnectionId connection);
-  // Call it in each iteration of the loop, and at the returned time. Closes the subscribers with
-  // the most unsent messages while the memory for replies stays full, since that stops all
-  // commands.
-  Instant close_stuck_subscribers();
+  [[nodiscard]] bool is_subscriber(ConnectionId connection) const;
   // Returns how many deliveries of this gateway a message to topic has.
   [[nodiscard]] std::int64_t count_receivers(const std::string& topic) const;
 
@@ -91,8 +88,7 @@ class ChannelHub {
   std::array<Feed, feed_count> feeds_;
   std::map<std::string, std::map<ConnectionId, Subscriber>> subscribers_;  // By topic.
   std::set<std::pair<ConnectionId, std::string>> topics_;
-  std::set<ProcedureContext*> waiters_;       // For feeds to be established.
-  Instant output_deadline_ = Instant::max();  // While the memory for replies is full.
+  std::set<ProcedureContext*> waiters_;  // For feeds to be established.
 };
 
 }  // namespace tandemkv::gateway

@@ -52,6 +52,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
                    options.accepts_plain_writes,
                    make_run_id()},
       channels_(environment_, streams_),
+      output_evictor_(environment_, streams_, [this] { return list_connections(); }),
       services_{environment_, streams_} {
   loop.add_work_hook([this] { return run_pending_work(); });
 }
@@ -127,6 +128,15 @@ void Gateway::handle_close(ConnectionId id, const Status& /*reason*/) {
   connections_.at(id).handle_close();
 }
 
+std::vector<ConnectionId> Gateway::list_connections() const {
+  std::vector<ConnectionId> ids;
+  ids.reserve(connections_.size());
+  for (const auto& [id, connection] : connections_) {
+    ids.push_back(id);
+  }
+  return ids;
+}
+
 void Gateway::check_interruptions() {
   if (loop_.get_time() < interruption_check_time_) {
     return;
@@ -153,7 +163,7 @@ Instant Gateway::run_pending_work() {
   const Instant client_deadline = environment_.client.run_pending_work();
   const Instant deadline = std::min(
       {client_deadline, timers_.get_deadline(), fence_rounds_.get_deadline(),
-       channels_.close_stuck_subscribers(),
+       output_evictor_.check_output(),
        services_.interrupted_connections.empty() ? Instant::max() : interruption_check_time_});
   for (const ConnectionId id : std::exchange(services_.finished_connections, {})) {
     connections_.erase(id);

@@ -12,6 +12,7 @@
 #include "gateway/cluster_time.h"
 #include "gateway/connection.h"
 #include "gateway/fence_rounds.h"
+#include "gateway/output_evictor.h"
 #include "gateway/record_lease.h"
 #include "gateway/script_cache.h"
 #include "gateway/script_pool.h"
@@ -51,6 +52,7 @@ class Gateway final : private StreamHandler {
   void handle_input_end(ConnectionId id) override;
   void handle_reset(ConnectionId id) override;
   void handle_close(ConnectionId id, const Status& reason) override;
+  [[nodiscard]] std::vector<ConnectionId> list_connections() const;
   void check_interruptions();
   Instant run_pending_work();
 
@@ -68,6 +70,7 @@ class Gateway final : private StreamHandler {
   FenceRounds fence_rounds_;
   Environment environment_;
   ChannelHub channels_;
+  OutputEvictor output_evictor_;
   ConnectionServices services_;
   // Includes closed connections until their requests have finished.
   absl::node_hash_map<ConnectionId, Connection> connections_;

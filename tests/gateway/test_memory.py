@@ -294,3 +294,16 @@ def test_results_of_a_keyed_block_with_publish_count_toward_the_memory_of_transa
             assert str(publisher.run_pipeline(*block)[-1])[:100].startswith("INDETERMINATE")
             holders[0].run_command("DISCARD")
         assert connection.run_pipeline(*block)[-1] == [[], 1, value, 0]
+
+
+def test_clients_that_do_not_read_stop_no_other_client(cluster, key, monkeypatch, tmp_path):
+    """Their replies fill the 64 MiB for replies, and no file can take them."""
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "absent"))
+    with (start_gateway(cluster, "--memory-bytes", "512MiB") as gateway,
+          contextlib.ExitStack() as stack):
+        reader, *stuck = (stack.enter_context(RespConnection(gateway.port)) for _ in range(12))
+        reader.run_command(["SET", key, "x" * 1_000_000])
+        for client in stuck:
+            client.send_commands(*[f"GET {key}"] * 40)
+        wait_until(lambda: len(reader.run_command(f"GET {key}")) == 1_000_000
+                   and reader.get_info_count("connected_clients") <= len(stuck))
