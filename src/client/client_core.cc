@@ -115,6 +115,10 @@ bool ClientCore::has_cluster_version(ClusterVersion version) const {
   return implementation_->context.has_cluster_version(version);
 }
 
+bool ClientCore::has_ready_leader(ShardId shard) const {
+  return implementation_->router.get_route(shard).has_ready_leader();
+}
+
 bool ClientCore::has_unresolved_write(SessionId session) const {
   return implementation_->scheduler.has_unresolved_write(session);
 }

@@ -85,6 +85,8 @@ class ClientCore {
   void set_cluster_id(ClusterId cluster_id);
   // See ClientContext::has_cluster_version.
   [[nodiscard]] bool has_cluster_version(ClusterVersion version) const;
+  // Whether a request to shard would be sent now.
+  [[nodiscard]] bool has_ready_leader(ShardId shard) const;
   // As a node last reported them in refusing a bounded request, or else as in the configuration.
   [[nodiscard]] const StrongOnlyFields& get_strong_only_fields() const;
   // Transactions then reserve their partial results in MemoryPool::Transactions, and fail with

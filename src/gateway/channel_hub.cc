@@ -51,21 +51,43 @@ std::string ChannelHub::get_record(const Feed& feed) const {
   return make_feed_record(static_cast<std::size_t>(&feed - feeds_.data()));
 }
 
+// The absence of a leader is current only while the client looks for one, as it does for the feed
+// of an unsynchronized topic.
+std::set<ChannelHub::Feed*> ChannelHub::omit_known_outages(std::set<Feed*> feeds) const {
+  const auto get_shard = [&](const Feed& feed) {
+    return get_key_shard(get_record(feed), environment_.config.shard_count);
+  };
+  std::set<ShardId> shards;
+  for (const Feed& feed : feeds_) {
+    if (!feed.unsynchronized_topics.empty() && !environment_.has_ready_leader(get_record(feed))) {
+      shards.insert(get_shard(feed));
+    }
+  }
+  std::erase_if(feeds, [&](const Feed* feed) { return shards.contains(get_shard(*feed)); });
+  return feeds;
+}
+
 // PUBLISH is answered before it commits. A strong read waits for those commits, and a subscription
 // to an unused key of the same shard then gives the commit index.
 Task<ChannelHub::FeedIndexes> ChannelHub::find_start_indexes(ProcedureContext& context,
                                                              const std::set<Feed*>& feeds) {
+  std::set<Feed*> available_feeds = omit_known_outages(feeds);
   Request request;
-  for (const Feed* feed : feeds) {
+  for (const Feed* feed : available_feeds) {
     request.get_size(get_record(*feed), content_field);
   }
   try {
-    co_await context.read_without_locks(std::move(request));
+    if (!available_feeds.empty()) {
+      co_await context.read_without_locks(std::move(request));
+    }
   } catch (const RequestFailure&) {  // It has still waited for the shards that are available.
+    std::erase_if(available_feeds, [&](const Feed* feed) {
+      return !environment_.has_ready_leader(get_record(*feed));
+    });
   }
   FeedIndexes indexes;
   std::list<KeySubscription> probes;
-  for (const Feed* feed : feeds) {
+  for (const Feed* feed : available_feeds) {
     probes.emplace_back(environment_.client,
                         fmt::format("{{{}}}:{}", get_record(*feed), last_subscription_id),
                         [&, feed](const Notification& notification) {
@@ -80,7 +102,7 @@ Task<ChannelHub::FeedIndexes> ChannelHub::find_start_indexes(ProcedureContext& c
   };
   const Instant deadline = context.get_time() + environment_.request_timeout / 2;
   waiters_.insert(&context);
-  while (!std::ranges::all_of(feeds, is_ready) && !has_failed_feed(feeds) &&
+  while (!std::ranges::all_of(available_feeds, is_ready) && !has_failed_feed(feeds) &&
          !context.is_abandoned && context.get_time() < deadline) {
     co_await context.wait_until(deadline);
   }

@@ -74,6 +74,7 @@ class ChannelHub {
 
   std::span<Feed> get_feeds(std::string_view topic);
   [[nodiscard]] std::string get_record(const Feed& feed) const;
+  [[nodiscard]] std::set<Feed*> omit_known_outages(std::set<Feed*> feeds) const;
   // Omits the feeds that are not established in time.
   Task<FeedIndexes> find_start_indexes(ProcedureContext& context, const std::set<Feed*>& feeds);
   static bool has_failed_feed(const std::set<Feed*>& feeds);

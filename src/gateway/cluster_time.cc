@@ -7,7 +7,15 @@ namespace tandemkv::gateway {
 // A time to live counts from the cluster time, so the preview of one (G3) shows that time.
 Task<ClusterTime::Sample> ClusterTime::read_sample(ProcedureContext& context, std::string key) {
   constexpr std::int64_t time_to_live_ms = 1000;
-  const std::string name = fmt::format("{}time:{}", gateway_record_prefix, record_number_);
+  constexpr std::uint32_t candidates_per_shard = 8;
+  const auto make_name = [&] {
+    return fmt::format("{}time:{}", gateway_record_prefix, record_number_);
+  };
+  for (std::uint32_t count = candidates_per_shard * context.environment.config.shard_count;
+       count > 0 && key.empty() && !context.environment.has_ready_leader(make_name()); --count) {
+    ++record_number_;
+  }
+  const std::string name = make_name();
   const std::string& record = key.empty() ? name : key;
   Request request;
   request.permit_reserved_keys();

@@ -21,7 +21,7 @@ class ClusterTime {
     std::string version;  // Of the record, at that time.
   };
 
-  // Asks the leader of key's record, or with an empty key that of any shard.
+  // Asks the leader of key's record, or with an empty key that of any shard that has one.
   Task<Sample> read_sample(ProcedureContext& context, std::string key);
   // Returns the time at now. The results increase, since scripts use them as unique members.
   UnixTime extrapolate_time(const Sample& sample, Instant now);

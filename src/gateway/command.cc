@@ -6,10 +6,15 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "client/client_core.h"
 #include "common/keys.h"
 #include "gateway/database_prefix.h"
 
 namespace tandemkv::gateway {
+
+bool Environment::has_ready_leader(std::string_view key) const {
+  return client.has_ready_leader(get_key_shard(key, config.shard_count));
+}
 
 std::string check_transaction_size(const MemoryBudget& budget, std::size_t operation_count,
                                    std::size_t byte_count, std::size_t overhead_bytes) {

@@ -51,6 +51,9 @@ inline constexpr std::string_view transaction_memory_error =
 
 // What all connections of one gateway share.
 struct Environment {
+  // Whether the shard of key has a leader that this gateway reaches.
+  [[nodiscard]] bool has_ready_leader(std::string_view key) const;
+
   const ClusterConfig& config;
   const Clock& clock;
   ClientCore& client;

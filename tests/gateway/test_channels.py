@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import socket
+import time
 
 import pytest
 
@@ -115,6 +116,22 @@ def test_unavailable_shard_delays_no_channel_of_another(make_cluster):
         cluster.signal_nodes(signal.SIGCONT, 2)
         with pytest.raises(ConnectionError):  # It may have missed messages of that shard.
             subscriber.read_reply()
+
+
+def test_known_outage_delays_no_subscription_or_time(make_cluster):
+    """A failed read for each of about 100 channels would outlast the socket's timeout."""
+    cluster = make_cluster("--nodes", "3", "--shards", "2", "--set", "replica_count=1")
+    commands = [f"SUBSCRIBE room:{index}" for index in range(200)]
+    with (start_gateway(cluster, "--timeout-ms", "2000") as gateway,
+          RespConnection(gateway.port) as connection):
+        assert connection.run_pipeline("GET {0}", "GET {2}") == [None, None]
+        cluster.signal_nodes(signal.SIGKILL, 2)
+        assert connection.run_command("GET {2}").startswith("TRYAGAIN")
+        assert isinstance(connection.run_command("TIME"), list)
+        deadline = time.monotonic() + connection.socket.gettimeout()
+        connection.send_commands(*commands)
+        for _ in commands:
+            assert connection.read_reply()[0] == b"subscribe" and time.monotonic() < deadline
 
 
 def test_subscriber_that_does_not_read_does_not_prevent_a_shutdown(cluster, connection, key):
