@@ -283,6 +283,7 @@ void RequestGenerator::add_operation(Request& request, OperationKind kind, const
     case RemoveMember:
     case PushFront:
     case PushBack:
+    case PushElements:
     case SetElement:
     case RemoveElements:
     case SetNextSequenceNumber:

@@ -77,6 +77,9 @@ enum class OperationKind : std::uint8_t {
   // records on the shard of `key` whose keys start with `field`.
   GetKeyPrefixVersion = 123,
   RequireKeyPrefixVersion = 124,
+  // Internal, for the gateway. As one PushFront if `integer` is 1, or else one PushBack, for each
+  // element in `value`.
+  PushElements = 125,
 };
 
 struct OperationTraits {
@@ -183,6 +186,9 @@ struct OperationTraits {
     case SetElement:
     case SetNextSequenceNumber:
       return {Mutation, Field, AnyValue, OperationTraits::Collection | OperationTraits::AddsData};
+    case PushElements:
+      return {Mutation, Field, AnyValue,
+              OperationTraits::Collection | OperationTraits::AddsData | OperationTraits::Internal};
     case RemoveMember:
     case RemoveElements:
     case RemoveRange:

@@ -47,6 +47,7 @@ std::string describe_expectation(const Operation& condition) {
     case OperationKind::RemoveMember:
     case OperationKind::PushFront:
     case OperationKind::PushBack:
+    case OperationKind::PushElements:
     case OperationKind::SetElement:
     case OperationKind::RemoveElements:
     case OperationKind::SetNextSequenceNumber:

@@ -239,6 +239,8 @@ void Evaluator::run_operation() {
     case PushFront:
     case PushBack:
       return push_element(context_);
+    case PushElements:
+      return push_elements(context_);
     case SetElement:
       return set_element(context_);
     case RemoveElements:

@@ -4,6 +4,7 @@
 
 #include "data/collection.h"
 #include "data/element_cells.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
@@ -18,6 +19,32 @@ bool shorten_list(Collection& list, std::uint64_t max_length, bool keeps_front) 
                                                                : RankRange{0, length - max_length});
 }
 
+// Returns the element's key, or nothing if it has interrupted the slice or failed the request.
+std::optional<std::string> insert_element(OperationContext& context, Collection& list,
+                                          std::string_view element, bool is_front) {
+  std::int64_t& next_number = list.get_header().next_sequence_number;
+  std::int64_t number = next_number;
+  if (is_front && list.get_size() > 0) {
+    if (!list.get_tree().seek_rank(0)) {
+      return std::nullopt;
+    }
+    number = decode_sequence_number(list.get_tree().get_key()) - 1;
+  }
+  // A backup recreates the list with SetNextSequenceNumber, which accepts no other numbers.
+  if (number < -max_assigned_sequence_number || number >= max_assigned_sequence_number) {
+    context.fail_field(fmt::format("would get sequence_number={}; expected {} to {}", number,
+                                   -max_assigned_sequence_number,
+                                   max_assigned_sequence_number - 1));
+    return std::nullopt;
+  }
+  std::string key = encode_sequence_number(number);
+  if (!list.insert_item(key, bytes_value_tag, element)) {
+    return std::nullopt;
+  }
+  next_number = std::max(next_number, number + 1);
+  return key;
+}
+
 }  // namespace
 
 void push_element(OperationContext& context) {
@@ -27,29 +54,32 @@ void push_element(OperationContext& context) {
   if (!list || (operation.integer > 0 && !shorten_list(*list, operation.integer - 1, is_front))) {
     return;
   }
-  std::int64_t& next_number = list->get_header().next_sequence_number;
-  std::int64_t number = next_number;
-  if (is_front && list->get_size() > 0) {
-    if (!list->get_tree().seek_rank(0)) {
-      return;
-    }
-    number = decode_sequence_number(list->get_tree().get_key()) - 1;
-  }
-  // A backup recreates the list with SetNextSequenceNumber, which accepts no other numbers.
-  if (number < -max_assigned_sequence_number || number >= max_assigned_sequence_number) {
-    return context.fail_field(fmt::format("would get sequence_number={}; expected {} to {}", number,
-                                          -max_assigned_sequence_number,
-                                          max_assigned_sequence_number - 1));
-  }
-  const std::string key = encode_sequence_number(number);
-  if (!list->insert_item(key, bytes_value_tag, operation.value)) {
+  const std::optional<std::string> key = insert_element(context, *list, operation.value, is_front);
+  if (!key) {
     return;
   }
-  next_number = std::max(next_number, number + 1);
   context.result.add_integer(static_cast<std::int64_t>(list->get_size()));
   if (operation.kind != OperationKind::Append) {
-    context.result.add_item(ResultItemKind::NumberedElement, {}, key);
+    context.result.add_item(ResultItemKind::NumberedElement, {}, *key);
   }
+  list->close_field(/*has_changed=*/true);
+}
+
+void push_elements(OperationContext& context) {
+  const Operation& operation = *context.operation;
+  std::optional<Collection> list = open_list(context);
+  if (!list) {
+    return;
+  }
+  const std::vector<std::string_view> elements = decode_elements(operation.value);
+  for (std::uint64_t& index = context.cursor.collection->visited_count; index < elements.size();
+       ++index) {
+    if (!context.workspace.reserve_work(cell_write_work) ||
+        !insert_element(context, *list, elements[index], /*is_front=*/operation.integer == 1)) {
+      return;
+    }
+  }
+  context.result.add_integer(static_cast<std::int64_t>(list->get_size()));
   list->close_field(/*has_changed=*/true);
 }
 

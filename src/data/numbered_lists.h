@@ -8,6 +8,7 @@ namespace tandemkv {
 
 // Runs PushFront, PushBack or Append.
 void push_element(OperationContext& context);
+void push_elements(OperationContext& context);
 void set_element(OperationContext& context);
 void remove_elements(OperationContext& context);
 void set_next_sequence_number(OperationContext& context);

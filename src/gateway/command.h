@@ -187,6 +187,7 @@ class Command {
   Plan plan;
   bool has_transient_error = false;  // The commands behind this one must not run (L2).
   bool follows_session_require = false;
+  bool is_nested = false;  // A procedure runs it, so no fingerprint depends on its operations.
   bool has_legacy_form = false;
   bool is_legacy = false;
 

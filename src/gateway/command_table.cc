@@ -198,6 +198,7 @@ Plan translate_nested_command(Arguments arguments, ConnectionState& state,
     return make_error_plan("ERR This Redis command is not allowed from script");
   }
   Command command(arguments, Consistency::Strong, state, environment);
+  command.is_nested = true;
   run_definition(command, *definition);
   command.finish_plan();
   if (command.plan.has_mutation && (state.is_read_only || is_read_only)) {

@@ -1,7 +1,10 @@
 #include <algorithm>
 
+#include "client/client_core.h"
 #include "common/keys.h"
 #include "gateway/collections.h"
+#include "wire/codec.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -59,6 +62,17 @@ void write_popped_elements(const OperationResult& result, RespWriter& writer) {
   result.is_skipped ? writer.write_null_array() : write_elements(result, writer);
 }
 
+// Returns how many of the command's elements share one operation.
+std::size_t get_push_batch_size(const Command& command) {
+  const auto is_small = [](std::string_view element) {
+    return element.size() + max_varint_bytes <= max_value_bytes / max_pushed_element_count;
+  };
+  return command.is_nested && command.environment.client.has_cluster_version(4) &&
+                 std::ranges::all_of(command.arguments.subspan(2), is_small)
+             ? max_pushed_element_count
+             : 1;
+}
+
 // Omits the elements for the other order if is_known_reversed is set.
 template <bool is_left, bool creates_list>
 void add_push(Command& command, std::optional<bool> is_known_reversed) {
@@ -71,8 +85,16 @@ void add_push(Command& command, std::optional<bool> is_known_reversed) {
       return add_item_operation(command, GetSize);  // A condition must skip an operation.
     }
     std::size_t index = 0;
-    for (const std::string_view element : command.arguments.subspan(2)) {
-      index = add_item_operation(command, is_left != is_reversed ? PushFront : PushBack, element);
+    const bool is_front = is_left != is_reversed;
+    const std::size_t batch_size = get_push_batch_size(command);
+    for (Arguments elements = command.arguments.subspan(2); !elements.empty();) {
+      const Arguments batch = elements.first(std::min(batch_size, elements.size()));
+      index =
+          batch.size() == 1
+              ? add_item_operation(command, is_front ? PushFront : PushBack, batch[0])
+              : add_item_operation(command, OperationKind::PushElements,
+                                   command.store_bytes(encode_elements(batch)), is_front ? 1 : 0);
+      elements = elements.subspan(batch.size());
     }
     return index;
   };

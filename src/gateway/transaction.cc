@@ -144,6 +144,7 @@ Task<RespValue> Transaction::run_handler(Arguments arguments,
                                          const std::function<void(Command&)>& translate) {
   ConnectionState state;
   Command command(arguments, Consistency::Strong, state, context.environment);
+  command.is_nested = true;
   translate(command);
   command.finish_plan();
   if (!command.get_error().empty()) {

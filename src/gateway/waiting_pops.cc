@@ -14,7 +14,8 @@ constexpr std::array source_kinds{WaitQueue::ResourceKind::List,
 // Set writes the marker of a new collection.
 bool is_addition(OperationKind kind) {
   return kind == OperationKind::PushFront || kind == OperationKind::PushBack ||
-         kind == OperationKind::SetScore || kind == OperationKind::Set;
+         kind == OperationKind::PushElements || kind == OperationKind::SetScore ||
+         kind == OperationKind::Set;
 }
 
 // An addition takes nothing from a blocked pop, so it proceeds after this time instead of failing.

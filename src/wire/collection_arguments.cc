@@ -149,6 +149,25 @@ std::optional<Range> decode_range(std::string_view bytes) {
   return std::nullopt;
 }
 
+std::string encode_elements(std::span<const std::string_view> elements) {
+  ByteBuffer bytes;
+  for (const std::string_view element : elements) {
+    encode_fields(bytes, element);
+  }
+  return std::string(bytes.get_view());
+}
+
+std::vector<std::string_view> decode_elements(std::string_view bytes) {
+  std::vector<std::string_view> elements;
+  for (Decoder decoder(bytes); !decoder.is_at_end();) {
+    decoder(elements.emplace_back());
+    if (!decoder.is_ok() || elements.size() > max_pushed_element_count) {
+      return {};
+    }
+  }
+  return elements;
+}
+
 std::string find_collection_violation(const Operation& operation) {
   using enum OperationKind;
   const std::int64_t integer = operation.integer;
@@ -167,6 +186,13 @@ std::string find_collection_violation(const Operation& operation) {
   }
   if (is_one_of(PushFront, PushBack) && integer < 0) {
     return fmt::format("capacity={} is negative", integer);
+  }
+  if (is_one_of(PushElements)) {
+    // The name of each element's cell repeats the field, and is a part of the entry.
+    return operation.field.empty() && !decode_elements(operation.value).empty()
+               ? find_integer_violation("is_front", integer, 0, 1)
+               : fmt::format("PushElements needs the empty field, and 1 to {} elements",
+                             max_pushed_element_count);
   }
   if (is_one_of(SetNextSequenceNumber)) {
     return find_integer_violation("sequence_number", integer, -max_assigned_sequence_number,

@@ -6,6 +6,7 @@
 #include "data/changes.h"
 #include "simulator/collection_requests.h"
 #include "tests/data_model/evaluator_fixture.h"
+#include "wire/collection_arguments.h"
 
 namespace tandemkv {
 namespace {
@@ -239,6 +240,29 @@ TEST_F(CollectionTest, LoadsManyElementsAtOnceWhenReadingAListBackwards) {
   }
 }
 
+TEST_F(CollectionTest, PushesSeveralElementsLikeSinglePushesDespiteSlicesAndEviction) {
+  max_slice_work_ = 1;
+  ModelFields fields;  // As a subscriber sees them.
+  std::vector<std::string> expected_elements;
+  for (std::size_t count = 0; count < 100; ++count) {
+    const bool is_front = count % 3 == 0;
+    std::vector<std::string> elements;
+    while (elements.size() <= count % max_pushed_element_count) {
+      elements.push_back(std::to_string(expected_elements.size()));
+      expected_elements.insert(is_front ? expected_elements.begin() : expected_elements.end(),
+                               elements.back());
+    }
+    const std::vector<std::string_view> views(elements.begin(), elements.end());
+    const Reply reply = run_request(Request().add_operation(
+        {OperationKind::PushElements, "key", "", encode_elements(views), is_front ? 1 : 0}));
+    ASSERT_EQ(reply.results[0].get_integer(), std::ssize(expected_elements));
+    apply_entry(log_.back(), fields);
+    evict_record();
+  }
+  EXPECT_EQ(run_request(Request().get_field("key", "")).results[0].elements, expected_elements);
+  EXPECT_TRUE(std::ranges::equal(fields[""].items, expected_elements, {}, &CollectionItem::value));
+}
+
 TEST_F(CollectionTest, RejectsInvalidArguments) {
   const auto find_error = [](const Request& request) {
     std::vector<Operation> operations;
@@ -252,6 +276,14 @@ TEST_F(CollectionTest, RejectsInvalidArguments) {
               HasSubstr("limit=-1"));
   EXPECT_THAT(find_error(Request().add_operation({OperationKind::GetRange, "k", "f", "x"})),
               HasSubstr("malformed"));
+  for (const auto& [field, value] :
+       {std::pair("", std::string()), std::pair("", std::string("\2a")),
+        std::pair("", std::string(max_pushed_element_count + 1, '\0')),
+        std::pair("f", std::string("\1a"))}) {
+    EXPECT_THAT(
+        find_error(Request().add_operation({OperationKind::PushElements, "k", field, value})),
+        HasSubstr("1 to 16 elements"));
+  }
 }
 
 }  // namespace

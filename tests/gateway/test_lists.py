@@ -167,3 +167,22 @@ def test_blocked_repeat_gets_the_element_of_its_first_send(gateway, connection, 
             assert connection.run_command(f"BLPOP {key} 0.01") == NULL_ARRAY
         connection.run_command(f"RPUSH {key} job")
         assert [worker.read_reply() for worker in workers[::2]] == [[key.encode(), b"job"]] * 2
+
+
+@pytest.mark.parametrize("first_push", ["LPUSH", "RPUSH"])
+@pytest.mark.parametrize("push", ["LPUSH", "RPUSH"])
+def test_script_moves_more_jobs_than_a_request_has_operations(connection, key, first_push, push):
+    script = f"""local jobs = redis.call('ZRANGEBYSCORE', KEYS[1], 0, '+inf')
+                 redis.call('{push}', KEYS[2], unpack(jobs, 1, 2001))
+                 redis.call('{push}', KEYS[2], unpack(jobs, 2002))
+                 redis.call('ZREMRANGEBYSCORE', KEYS[1], 0, '+inf')
+                 return redis.call('LLEN', KEYS[2])"""
+    jobs = [b"", *(b"job:%d" % index for index in range(1, 7000))]
+    for first in range(0, len(jobs), 1000):
+        words = (word for index in range(first, first + 1000) for word in (index, jobs[index]))
+        assert connection.run_command(["ZADD", f"{key}:due", *words]) == 1000
+    assert connection.run_command(f"{first_push} {key} old") == 1
+    assert connection.run_command(
+        ["APPLY", "ID", key, "EVAL", script, 2, f"{key}:due", key]) == len(jobs) + 1
+    assert connection.run_pipeline(f"LRANGE {key} 0 -1", f"EXISTS {key}:due") == [
+        [*reversed(jobs), b"old"] if push == "LPUSH" else [b"old", *jobs], 0]

@@ -103,6 +103,7 @@ inline bool apply_operation(const Operation& operation, ReferenceRecord& record,
     case RemoveMember:
     case PushFront:
     case PushBack:
+    case PushElements:
     case SetElement:
     case RemoveElements:
     case SetNextSequenceNumber:

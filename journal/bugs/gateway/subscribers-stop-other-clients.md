@@ -11,5 +11,3 @@ Found by a model-labelled tester in 0.3.3. The tests are in `tests/gateway/test_
 | ioredis lost 40,000 subscriptions at a reconnection | It repeats them in one command, above the limit of 32,768 arguments | Subscription commands may have 1,048,576, if their memory is free |
 
 **Rejected.** An error for the unavailable feed: the confirmations of later commands already count its channel, and a library that reconnects would lose the available channels too.
-
-**Left.** Each element that a script pushes still counts toward its 4,096 operations.
