@@ -61,9 +61,14 @@ Task<> increment_field(Transaction& transaction, const Words& arguments, RespWri
     throw CommandError{"ERR value is NaN or Infinity"};
   }
   const RespValue value = co_await transaction.run_command("hget", arguments[1], arguments[2]);
-  const std::string sum =
-      format_sum(require_stored_float(value, "ERR hash value is not a float") + amount);
-  co_await transaction.run_command("hmset", arguments[1], arguments[2], sum);
+  constexpr std::string_view field_error = "ERR hash value is not a float";
+  const std::string sum = format_sum(require_stored_float(value, field_error) + amount);
+  // A native list without elements is null too.
+  const RespValue result = co_await transaction.run_command(value.is_null() ? "hsetnx" : "hmset",
+                                                            arguments[1], arguments[2], sum);
+  if (value.is_null() && result.get_integer() == 0) {
+    throw CommandError{std::string(field_error)};
+  }
   writer.write_bulk(sum);
 }
 

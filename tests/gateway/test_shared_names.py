@@ -43,3 +43,10 @@ def test_native_set_is_read_as_its_size(cluster, connection, key, operation, sco
         f"HGET {key} set", f"HMGET {key} set other", f"APPLY GET {key} set", f"HVALS {key}",
         ["EVAL", "return redis.call('HGET', KEYS[1], 'set')", 1, key]) == [
         2, [2, None], [2], [2], 2]
+
+
+def test_float_increment_keeps_a_native_list_without_elements(cluster, connection, key):
+    cluster.run_client_command("push-back", key, "mail", "letter", "0")
+    cluster.run_client_command("remove-elements", key, "mail", "letter", "0")
+    assert "not a float" in connection.run_command(f"HINCRBYFLOAT {key} mail 1")
+    assert connection.run_command(f"HGETALL {key}") == [b"mail", []]

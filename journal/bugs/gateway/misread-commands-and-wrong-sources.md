@@ -16,7 +16,7 @@ It parsed as the operation `SET key field value`, and the error for a plain `SET
 ## A native set looks absent
 
 `write_value` ignored the members of a result. It now gives their count, as `HGETALL` does. `HINCRBYFLOAT` had replaced such a set, and would have taken the count for its value, so it now accepts only bytes.
-`HGET` still reads the whole set, since a further operation would change the fingerprints of keyed blocks. For the same reason, a native list without elements is still null.
+`HGET` still reads the whole set, since a further operation would change the fingerprints of keyed blocks. For the same reason, a native list without elements is still null. `HINCRBYFLOAT` replaced such a list, and with it its sequence numbers, so after a null it now writes with `HSETNX`.
 
 ## `TIME` is each gateway's clock
 
