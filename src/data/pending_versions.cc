@@ -50,12 +50,12 @@ PendingVersions::Version& PendingVersions::add_version(Record& record, std::stri
   return version;
 }
 
-void PendingVersions::add_effects(std::string_view effects, LogIndex index) {
+void PendingVersions::add_effects(std::string_view effects, LogIndex index, bool is_expiry) {
   Record* record = nullptr;
   visit_effects(effects, [&](const Effect& effect, bool is_new_record) {
     if (is_new_record) {
       record = &cache_.get_record(effect.key);
-      record_versions_.record_write(effect.key, index);
+      record_versions_.record_write(effect.key, index, is_expiry);
     }
     Version& version = add_version(*record, effect.cell_name, index);
     version.name = effect.cell_name.data();

@@ -30,7 +30,7 @@ class PendingVersions {
   ~PendingVersions() { cache_.first_live_version += versions_.size(); }
 
   // Indexes must not decrease from call to call.
-  void add_effects(std::string_view effects, LogIndex index);
+  void add_effects(std::string_view effects, LogIndex index, bool is_expiry = false);
   // Records that the entry's footprint writes these cells, whatever its effects were.
   void mark_mutations(Operations operations, LogIndex index);
   // Records that the entry writes locks in these records. It marks the deadline cell, which every

@@ -24,9 +24,10 @@ class RecordVersions {
   static constexpr std::size_t generation_size = 7168;  // The load limit of 8,191 slots.
 
   // Indexes must not decrease from call to call.
-  void record_write(std::string_view key, LogIndex index) {
+  void record_write(std::string_view key, LogIndex index, bool is_expiry = false) {
     last_write_index_ = index;
-    if (!prefix_versions_.empty()) [[unlikely]] {
+    // An expiry creates no record, and no lease delays it, so it would fail large rollbacks (K3).
+    if (!prefix_versions_.empty() && !is_expiry) [[unlikely]] {
       forget_prefixes(key);
     }
     if (!new_versions_.empty()) [[unlikely]] {
@@ -51,7 +52,7 @@ class RecordVersions {
     return new_versions_[hash] = version;
   }
 
-  // K3: grows with every entry that has an effect on a record whose key starts with key_prefix.
+  // K3: grows with every write, other than an expiry, to a record whose key starts with key_prefix.
   LogIndex read_prefix_version(std::string_view key_prefix) {
     if (prefix_versions_.size() == 2 * generation_size) {
       prefix_versions_.clear();

@@ -72,6 +72,18 @@ TEST_F(KeyPrefixScenario, VersionChangesOnlyWithWriteUnderPrefix) {
   EXPECT_EQ(execute_request(tool_, make_rollback(version)).status.code, ErrorCode::ConditionFailed);
 }
 
+TEST_F(KeyPrefixScenario, ExpiryKeepsVersion) {
+  const std::string key = make_shard_key("bag:1", first_shard, options_.shard_count);
+  ASSERT_TRUE(execute_request(player_, make_creation("bag:1").set_expiry(key, 100ms)).is_ok());
+  const std::string version = read_version();
+  const auto& counters = wait_for_leader().get_counters();
+  ASSERT_EQ(counters.expired_records, 0);
+  run_for(2s);
+  ASSERT_FALSE(execute_request(player_, Request().get_field(key, "item")).results.at(0).value);
+  ASSERT_EQ(counters.expired_records, 1);
+  EXPECT_TRUE(execute_request(tool_, make_rollback(version)).is_ok());
+}
+
 TEST_F(KeyPrefixScenario, LockDelaysCreationUnderPrefix) {
   ASSERT_TRUE(execute_request(player_, make_creation("other")).is_ok());
   const std::string version = read_version();

@@ -24,8 +24,9 @@ It loads nothing before one comparison has ended with unchanged versions. So wri
 |---|---|---|
 | 2 of 6 rollbacks were refused after 10 rounds | A transaction that had its locks before the lease committed during the comparison | Each round first pauses until two reads of the versions agree |
 | 3 of 4 rollbacks with `--key` were refused after 15 s | Under G4, the renewal of a record's lease waited for the writes that waited for that lease | Each lease request starts with a prefix, so that K5 applies |
+| A rollback of 60,000 records, of which 3,000 expired within 90 s, was refused without any writer | Each expiry changed the prefix's version | It no longer does. A record that equals the backup's expires with it, and any other is replaced |
 
-Then all of 20 rollbacks had the right counts and exit status 0, on 4 and 64 shards, with up to 40,000 fields, and 8 of them with a node killed or paused. They took 0.1 to 3.3 s.
+After the first two changes, all of 20 rollbacks had the right counts and exit status 0, on 4 and 64 shards, with up to 40,000 fields, and 8 of them with a node killed or paused. They took 0.1 to 3.3 s.
 
 ## What remains
 

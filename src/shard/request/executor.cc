@@ -41,7 +41,8 @@ void Executor::add_pending_entry(const Entry& entry, std::string_view stored_ent
                                  LogIndex index) {
   latest_.apply_entry(entry, index);
   client_table_.set_byte_count(latest_.get_client_bytes());
-  versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index);
+  versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index,
+                        entry.kind == EntryKind::ExpireRecord);
   pending_entries_.set_byte_count(get_pending_bytes() + get_varint_size(stored_entry.size()) +
                                   stored_entry.size());
   pinned_memory_.set_byte_count(versions_.get_pinned_bytes());
