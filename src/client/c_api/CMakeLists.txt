@@ -13,8 +13,10 @@ set_target_properties(tandemkv_c PROPERTIES OUTPUT_NAME tandemkv SOVERSION 0)
 # bundled_libraries.cc is written for a release build with the libraries of Debian 12.
 if(absl_VERSION VERSION_EQUAL 20220623 AND fmt_VERSION_MAJOR EQUAL 9
    AND CMAKE_BUILD_TYPE STREQUAL Release AND NOT TANDEMKV_SANITIZERS)
-  target_sources(tandemkv_c PRIVATE bundled_libraries.cc)
-  set_source_files_properties(bundled_libraries.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  # The archive of xxHash cannot select an instruction set, so checksum.cc is compiled without that.
+  set(bundled_sources bundled_libraries.cc ${PROJECT_SOURCE_DIR}/src/common/checksum.cc)
+  target_sources(tandemkv_c PRIVATE ${bundled_sources})
+  set_source_files_properties(${bundled_sources} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   set(project_archives client_runtime client cluster_discovery cluster net wire runtime common)
   list(TRANSFORM project_archives REPLACE "(.+)" "$<TARGET_FILE:tandemkv_\\1>")
   set(abseil_archives city hash int128 low_level_hash raw_logging_internal strings strings_internal

@@ -25,7 +25,6 @@
 
 #define TOML_IMPLEMENTATION
 #include <toml++/toml.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -41,13 +40,6 @@ template auto thousands_sep_impl(locale_ref) -> thousands_sep_result<char>;
 template auto decimal_point_impl(locale_ref) -> char;
 
 }  // namespace fmt::detail
-
-// The archive of xxHash lacks the variant that selects the instruction set, with the same result.
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" XXH64_hash_t XXH3_64bits_withSeed_dispatch(const void* data, size_t size,
-                                                      XXH64_hash_t seed) {
-  return XXH3_64bits_withSeed(data, size, seed);
-}
 
 // The archive of Abseil's hash table is not position-independent. Its header specifies these four.
 namespace absl {
