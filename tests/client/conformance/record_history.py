@@ -83,6 +83,7 @@ class ClientLoad:
         # A history lists a loss in its first reply, where the client lists it in the first wait.
         if first := next((answer for answer in answers if answer["status"] == "rolled_back"
                           and not answer["is_interruption"]), None):
+            require_condition(not first["lost_writes"], f"a follower lists lost writes: {first}")
             first["lost_writes"], outcome["lost_writes"] = outcome.get("lost_writes", []), []
         for answer in answers:
             self.counts[answer["status"]] += 1
@@ -128,6 +129,14 @@ class ClientLoad:
         wait_until(self.record_reports, "every indeterminate request was resolved")
         self.driver.run_command("close")
         self.record_reports()
+        # The checker accepts a history in which only the replies list the losses.
+        reported, listed = map(self.list_lost_writes, ("lost_writes", "complete"))
+        require_condition(reported == listed,
+                          f"the callbacks report the losses {reported}, and the replies {listed}")
+
+    def list_lost_writes(self, event_type):
+        return sorted((event["session"], number) for event in self.events
+                      if event["type"] == event_type for number in event["lost"])
 
     def read_record(self, session, key):
         self.submit_request(session, {"consistency": "strong", "operations": [

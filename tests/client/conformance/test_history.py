@@ -18,6 +18,7 @@ def test_history_passes_through_crashes_and_partitions(tmp_path):
     assert summary["check"]["exact_observation_count"] > 0
     assert summary["check"]["unanswered_request_count"] == 0
     assert summary["check"]["interrupted_request_count"] > 0
+    assert summary["check"]["lost_write_count"] > 0
     assert summary["clients"]
     for counts in summary["clients"].values():
         assert counts["ok"] > 0 and counts["cancelled"] > 0
