@@ -35,8 +35,7 @@ Go and Node poll the eventfd in their own schedulers. C# and Java have a thread 
 | Hooks in a subclass of `Task` or `CompletableFuture` | `WhenAll`, `allOf` and `thenCompose` bypass them, which also leaves the session stuck |
 | **When a wait ends with the error** | `Submit` and the wait are separate, and `Execute` is both. The first such error reports the interruption, whichever request it belongs to, so a cancelled or missing wait hides none |
 
-Two `Execute` calls without a wait between them are like two C++ requests with callbacks: the first can be delivered before the second is made. The docs therefore say to use `Submit` for dependent requests.
-C# delivers on the caller's synchronization context, against the convention for libraries. With `ConfigureAwait(false)`, a game loop's requests ran for the rest of the frame before it saw the failure; `Checks.cs` fails with that mutation.
+For a future, the wait at first ended when the future completed, which [let an unread error deliver](../bugs/clients/unread-futures.md).
 Java's future is claimed atomically by either the reply or the cancellation. A call that is cancelled in advance is still submitted, since dropping it while later ones apply was Python's bug.
 
 ## Static linking
@@ -45,7 +44,7 @@ Java's future is claimed atomically by either the reply or the cancellation. A c
 
 - Debian has no archive of fmt, spdlog or toml++. Their headers hold the implementation, so one file instantiates it.
 - **Failed:** linking all of Abseil's archives. Four use local-exec TLS, which a shared library cannot. The library needs only the hash table's, for four small symbols, which it now defines.
-- The archive of xxHash lacks the dispatching function, so the library hashes with SSE2. That was not timed.
+- The archive of xxHash lacks the dispatching function, so the library compiles `checksum.cc` without it and hashes with SSE2. That was not timed.
 - All this depends on Debian 12's releases, so other builds link as before. A test reads the library's dependencies; it caught xxHash within the hour, when the client began to checksum requests.
 
 ## What failed on the way

@@ -86,11 +86,8 @@ namespace TandemKV
         }
 
         /// <summary>Returns this client's metrics in the Prometheus text format.</summary>
-        public async Task<string> FormatMetricsAsync(CancellationToken cancellationToken = default(CancellationToken))
-        {
-            Reply reply = await connection.StartCall(CommandKind.FormatMetrics).WaitAsync(cancellationToken).ConfigureAwait(false);
-            return reply.Results[0].GetText();
-        }
+        public Task<string> FormatMetricsAsync(CancellationToken cancellationToken = default(CancellationToken)) =>
+            connection.StartCall(CommandKind.FormatMetrics).WaitForTextAsync(cancellationToken);
 
         /// <summary>
         /// Fails unanswered and later calls, waits up to 2 s for causal writes, and reports those that are

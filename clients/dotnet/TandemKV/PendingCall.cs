@@ -1,3 +1,4 @@
+using System;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -7,8 +8,10 @@ namespace TandemKV
     public sealed class PendingCall
     {
         private readonly Session session; // Null for a call of the client.
-        private readonly TaskCompletionSource<Event> arrival =
-            new TaskCompletionSource<Event>(TaskCreationOptions.RunContinuationsAsynchronously);
+
+        // This class never awaits the task, since throwing its exception delivers an interruption.
+        private readonly TaskCompletionSource<Reply> outcome =
+            new TaskCompletionSource<Reply>(TaskCreationOptions.RunContinuationsAsynchronously);
 
         internal PendingCall(Session session)
         {
@@ -19,44 +22,51 @@ namespace TandemKV
         public long RequestNumber { get; internal set; }
 
         /// <summary>The reply has arrived, so that <see cref="WaitAsync"/> completes at once.</summary>
-        public bool HasReply => arrival.Task.IsCompleted;
+        public bool HasReply => outcome.Task.IsCompleted;
 
-        /// <summary>
-        /// Returns the reply or throws <see cref="TandemKVException"/>. It can be called again. The task
-        /// completes on the caller's synchronization context, so do not block that context on it.
-        /// </summary>
-        public async Task<Reply> WaitAsync(CancellationToken cancellationToken = default(CancellationToken))
-        {
-            // On another thread, the delivery would let requests run before the game loop has the failure.
-            Event result = await WaitForEventAsync(cancellationToken);
-            if (result.Failure != null && result.Failure.InterruptedBy != 0)
-            {
-                session.DeliverFailure(result.Failure);
-            }
-            return result.Reply ?? throw result.Failure;
-        }
+        // Valid after the reply.
+        internal Notification[] Notifications { get; private set; }
 
-        internal Task<Event> WaitForEventAsync(CancellationToken cancellationToken) =>
-            cancellationToken.CanBeCanceled ? WaitOrCancelAsync(cancellationToken) : arrival.Task;
+        /// <summary>Returns the reply or throws <see cref="TandemKVException"/>. It can be called again.</summary>
+        public Task<Reply> WaitAsync(CancellationToken cancellationToken = default(CancellationToken)) =>
+            cancellationToken.CanBeCanceled ? WaitOrCancelAsync(cancellationToken).Unwrap() : outcome.Task;
+
+        internal Task<string> WaitForTextAsync(CancellationToken cancellationToken) =>
+            ConvertToTextAsync(WaitAsync(cancellationToken)).Unwrap();
 
         // Needs the connection's lock.
         internal void Complete(Event result)
         {
-            if (result.Failure != null && result.Failure.InterruptedBy != 0 && result.Failure.InterruptedBy == RequestNumber)
+            Notifications = result.Notifications;
+            if (result.Failure == null)
             {
-                session.AddInterruption(RequestNumber, result.LostWrites);
+                outcome.SetResult(result.Reply);
+                return;
             }
-            arrival.SetResult(result);
+            if (result.Failure.InterruptedBy != 0)
+            {
+                result.Failure.InterruptedSession = session;
+                session.AddFailure(result.Failure, result.LostWrites);
+            }
+            outcome.SetException(result.Failure);
+            // A call needs no wait, so this keeps it out of TaskScheduler.UnobservedTaskException.
+            GC.KeepAlive(outcome.Task.Exception);
         }
 
-        private async Task<Event> WaitOrCancelAsync(CancellationToken cancellationToken)
+        private static async Task<Task<string>> ConvertToTextAsync(Task<Reply> reply)
+        {
+            await Task.WhenAny(reply).ConfigureAwait(false);
+            return reply.IsFaulted ? Task.FromException<string>(reply.Exception.InnerException)
+                : Task.FromResult(reply.GetAwaiter().GetResult().Results[0].GetText());
+        }
+
+        private async Task<Task<Reply>> WaitOrCancelAsync(CancellationToken cancellationToken)
         {
             cancellationToken.ThrowIfCancellationRequested();
-            var cancellation = new TaskCompletionSource<Event>();
+            var cancellation = new TaskCompletionSource<Reply>();
             using (cancellationToken.Register(() => cancellation.TrySetCanceled(cancellationToken)))
             {
-                Task<Event> first = await Task.WhenAny(arrival.Task, cancellation.Task).ConfigureAwait(false);
-                return await first.ConfigureAwait(false);
+                return await Task.WhenAny(outcome.Task, cancellation.Task).ConfigureAwait(false);
             }
         }
     }

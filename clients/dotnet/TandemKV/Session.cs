@@ -11,11 +11,16 @@ namespace TandemKV
     /// </summary>
     public sealed class Session : IDisposable
     {
+        private const int MaxUndeliveredFailureCount = 64;
+
         private readonly Connection connection;
         private long lastRequestNumber;
 
-        // The lost writes of each interruption that no wait has reported, by request number.
+        // The lost writes of each interruption that the program has not received, by request number.
         private Dictionary<long, long[]> interruptions;
+
+        // The first failure since the last delivery, and the latest ones. Null if there is none.
+        private List<TandemKVException> undeliveredFailures;
 
         internal Session(Connection connection, long id)
         {
@@ -43,17 +48,29 @@ namespace TandemKV
             StartCall(CommandKind.Flush).WaitAsync(cancellationToken);
 
         /// <summary>Flushes, and returns a token with which another client continues the session.</summary>
-        public async Task<string> ExportTokenAsync(CancellationToken cancellationToken = default(CancellationToken)) =>
-            (await StartCall(CommandKind.Export).WaitAsync(cancellationToken)).Results[0].GetText();
+        public Task<string> ExportTokenAsync(CancellationToken cancellationToken = default(CancellationToken)) =>
+            StartCall(CommandKind.Export).WaitForTextAsync(cancellationToken);
 
         /// <summary>Frees the session. Its submitted requests still finish.</summary>
         public void Dispose() => connection.SendCommand(CommandKind.CloseSession, Id);
 
         // Needs the connection's lock.
-        internal void AddInterruption(long requestNumber, long[] lostWrites)
+        internal void AddFailure(TandemKVException failure, long[] lostWrites)
         {
-            interruptions = interruptions ?? new Dictionary<long, long[]>();
-            interruptions[requestNumber] = lostWrites;
+            if (failure.InterruptedBy == failure.RequestNumber)
+            {
+                interruptions = interruptions ?? new Dictionary<long, long[]>();
+                interruptions[failure.RequestNumber] = lostWrites;
+            }
+            if (interruptions.ContainsKey(failure.InterruptedBy))
+            {
+                undeliveredFailures = undeliveredFailures ?? new List<TandemKVException>();
+                if (undeliveredFailures.Count == MaxUndeliveredFailureCount)
+                {
+                    undeliveredFailures.RemoveAt(1);
+                }
+                undeliveredFailures.Add(failure);
+            }
         }
 
         // The first failure that the program receives reports an interruption. Requests run again only
@@ -62,14 +79,26 @@ namespace TandemKV
         {
             lock (connection.StateLock)
             {
-                if (interruptions.Remove(failure.InterruptedBy, out long[] lostWrites))
-                {
-                    failure.IsInterruption = true;
-                    failure.LostWrites = lostWrites;
-                    connection.AppendCommand(CommandKind.AcknowledgeReply, failure.InterruptedBy, Id);
-                }
+                AppendAcknowledgement(failure);
             }
             connection.SubmitCommands();
+        }
+
+        // This and the next need the connection's lock.
+        private void AppendAcknowledgement(TandemKVException failure)
+        {
+            if (interruptions.Remove(failure.InterruptedBy, out long[] lostWrites))
+            {
+                failure.MarkAsInterruption(lostWrites);
+                connection.AppendCommand(CommandKind.AcknowledgeReply, failure.InterruptedBy, Id);
+                undeliveredFailures = interruptions.Count == 0 ? null : undeliveredFailures;
+            }
+        }
+
+        // Only an exception that an await has thrown has a stack trace.
+        private void DeliverThrownFailures()
+        {
+            undeliveredFailures?.FindAll(failure => failure.StackTrace != null).ForEach(AppendAcknowledgement);
         }
 
         private PendingCall StartCall(CommandKind kind,
@@ -78,6 +107,7 @@ namespace TandemKV
             var call = new PendingCall(this);
             lock (connection.StateLock)
             {
+                DeliverThrownFailures();
                 connection.AppendCall(call, kind, Id, options, data);
                 call.RequestNumber = ++lastRequestNumber;
             }

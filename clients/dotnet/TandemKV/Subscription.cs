@@ -41,16 +41,16 @@ namespace TandemKV
                 if (nextIndex == notifications.Length && !isDisposed)
                 {
                     call = call ?? connection.StartCall(CommandKind.TakeNotifications, id);
-                    Event result = await call.WaitForEventAsync(cancellationToken).ConfigureAwait(false);
-                    if (result.Failure != null)
-                    {
-                        return isDisposed ? (Notification)null : throw result.Failure;
-                    }
+                    await call.WaitAsync(cancellationToken).ConfigureAwait(false);
+                    notifications = call.Notifications;
                     call = null;
-                    notifications = result.Notifications;
                     nextIndex = 0;
                 }
                 return isDisposed ? null : notifications[nextIndex++];
+            }
+            catch (TandemKVException) when (isDisposed)
+            {
+                return null;
             }
             finally
             {

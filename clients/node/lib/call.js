@@ -2,18 +2,49 @@
 
 const { setImmediate: waitForNextTurn } = require("node:timers/promises");
 
+// Reading one of these shows that the program has the error.
+const ERROR_PROPERTIES = ["name", "message", "stack", "code", "isInterruption", "lostWrites"];
+
+// Returns a function that runs deliver once, and makes each of ERROR_PROPERTIES call it first.
+function deliverOnRead(failure, deliver) {
+  const values = Object.fromEntries(ERROR_PROPERTIES.map((name) => [name, failure[name]]));
+  let isDelivered = false;
+  const deliverOnce = () => {
+    if (!isDelivered) {
+      isDelivered = true;
+      for (const [name, value] of Object.entries(values)) {
+        Object.defineProperty(failure, name, { value, writable: true });
+      }
+      deliver();
+    }
+    return failure;
+  };
+  for (const name of ERROR_PROPERTIES) {
+    Object.defineProperty(failure, name, {
+      get: () => deliverOnce()[name],
+      set: (value) => {
+        deliverOnce()[name] = value;
+      },
+    });
+  }
+  return deliverOnce;
+}
+
 class PendingCall {
   #session; // Null for a call of the client.
+  #followsInterruption; // The interrupting reply preceded the submission.
+  #deliverFailure = null;
   #event = null;
   #listeners = [];
 
-  constructor(session, requestNumber) {
+  constructor(session, requestNumber, followsInterruption) {
     this.#session = session;
+    this.#followsInterruption = followsInterruption;
     this.requestNumber = requestNumber;
   }
 
   static startCall(connection, kind, targetId, data, options) {
-    return new PendingCall(null, 0)._start(connection, kind, targetId, data, options);
+    return new PendingCall(null, 0, false)._start(connection, kind, targetId, data, options);
   }
 
   get hasReply() {
@@ -25,11 +56,14 @@ class PendingCall {
     if (reply) {
       return reply;
     }
-    if (failure.interruptedBy !== 0) {
+    // A rejection delivers nothing, since a timeout may have won a Promise.race. But an error that
+    // the program catches and does not read must not block the session forever. A call that
+    // follows the interruption fails at once, before any timeout, so its rejection delivers.
+    if (this.#followsInterruption && this.#deliverFailure) {
       // In a turn of its own, no other continuation runs between the delivery and the handler.
       await waitForNextTurn();
       options?.signal?.throwIfAborted();
-      this.#session._deliverFailure(failure);
+      this.#deliverFailure();
     }
     throw failure;
   }
@@ -67,8 +101,12 @@ class PendingCall {
   }
 
   #complete(event) {
-    if (event.failure?.interruptedBy && event.failure.interruptedBy === this.requestNumber) {
-      this.#session._addInterruption(this.requestNumber, event.lostWrites);
+    const { failure } = event;
+    if (failure?.interruptedBy) {
+      this.#deliverFailure = deliverOnRead(failure, () => this.#session._deliverFailure(failure));
+      if (failure.interruptedBy === this.requestNumber) {
+        this.#session._addInterruption(this.requestNumber, event.lostWrites);
+      }
     }
     this.#event = event;
     for (const listener of this.#listeners) {

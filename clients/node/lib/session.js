@@ -8,7 +8,7 @@ class Session {
   #connection;
   #id;
   #lastRequestNumber = 0;
-  // The lost writes of each interruption that no wait has reported, by request number.
+  // The lost writes of each interruption that the program has not received, by request number.
   #interruptions = null;
 
   constructor(connection, id) {
@@ -59,7 +59,7 @@ class Session {
   }
 
   #startCall(kind, data, options) {
-    const call = new PendingCall(this, this.#lastRequestNumber + 1);
+    const call = new PendingCall(this, this.#lastRequestNumber + 1, this.#interruptions?.size > 0);
     call._start(this.#connection, kind, this.#id, data, options);
     ++this.#lastRequestNumber;
     return call;

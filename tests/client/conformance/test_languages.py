@@ -12,6 +12,9 @@ from interface import BATCH_VERSION
 
 SOURCES = {"mono": "Checks.cs", "dotnet": "Checks.cs", "go": "checks.go", "java": "Checks.java",
            "node": "checks.js"}
+# Go has no future: only a call of Wait can receive an error.
+DELIVERY_SOURCES = {"mono": "Delivery.cs", "dotnet": "Delivery.cs", "java": "Delivery.java",
+                    "node": "delivery.js"}
 
 
 @pytest.mark.parametrize("language", sorted(SOURCES.keys() & select_languages("mono go java node")))
@@ -22,6 +25,17 @@ def test_language_specific_behavior(language, make_cluster, tmp_path, monkeypatc
     cluster = make_cluster("--nodes", "1", "--shards", "2")
     assert subprocess.check_output([*command, cluster.config_path], text=True,
                                    timeout=120) == "passed\n"
+
+
+@pytest.mark.parametrize("language",
+                         sorted(DELIVERY_SOURCES.keys() & select_languages("mono java node")))
+def test_only_a_received_error_delivers_an_interruption(language, make_cluster, tmp_path):
+    command = build_program(language, Path(__file__).parent / "checks" / DELIVERY_SOURCES[language],
+                            BIN_DIRECTORY, tmp_path)
+    cluster = make_cluster("--nodes", "1", "--shards", "1", "--tls")
+    assert subprocess.check_output(
+        [*command, cluster.config_path, cluster.directory / "credentials/reader"], text=True,
+        timeout=120) == "passed\n"
 
 
 def encode_command(name, call_id=0, target_id=0, options=b"", data=b""):

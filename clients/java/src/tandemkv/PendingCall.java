@@ -8,6 +8,7 @@ public final class PendingCall {
   private final Session session; // Null for a call of the client.
   private final CompletableFuture<Event> arrival = new CompletableFuture<>();
   private long requestNumber;
+  private boolean followsInterruption; // The interrupting reply preceded the submission.
 
   PendingCall(Session session) {
     this.session = session;
@@ -28,8 +29,9 @@ public final class PendingCall {
     return convertReply(Event::reply);
   }
 
-  void setRequestNumber(long number) {
+  void recordSubmission(long number, boolean isSessionInterrupted) {
     requestNumber = number;
+    followsInterruption = isSessionInterrupted;
   }
 
   CompletableFuture<String> getText() {
@@ -41,25 +43,25 @@ public final class PendingCall {
       if (event.failure() == null) {
         return convert.apply(event);
       }
-      if (event.failure().getInterruptedBy() != 0) {
-        session.deliverFailure(event.failure());
-      }
       throw event.failure();
     });
   }
 
-  <T> CompletableFuture<T> convertEvent(Function<Event, T> convert) {
+  <T> ReplyFuture<T> convertEvent(Function<Event, T> convert) {
     ReplyFuture<T> future = new ReplyFuture<>();
-    arrival.thenAccept(event -> future.deliverOutcome(() -> convert.apply(event)));
+    arrival.thenAccept(
+        event -> future.deliverOutcome(() -> convert.apply(event), followsInterruption));
     return future;
   }
 
   /** Runs the stages that the program has added to its futures. */
   void complete(Event event) {
     TandemKVException failure = event.failure();
-    if (failure != null && failure.getInterruptedBy() != 0
-        && failure.getInterruptedBy() == failure.getRequestNumber()) {
-      session.addInterruption(failure.getRequestNumber(), event.lostWrites());
+    if (failure != null && failure.getInterruptedBy() != 0) {
+      failure.setInterruptedSession(session);
+      if (failure.getInterruptedBy() == failure.getRequestNumber()) {
+        session.addInterruption(failure.getRequestNumber(), event.lostWrites());
+      }
     }
     arrival.complete(event);
   }

@@ -1,6 +1,7 @@
 package tandemkv;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -9,23 +10,45 @@ import java.util.function.Supplier;
 
 /**
  * A future that either gets its outcome or is ended by the program, never both. So a cancellation
- * or {@code orTimeout} cannot discard an outcome that counts as delivered.
+ * or {@code orTimeout} cannot discard notifications. Its completion delivers no interruption, since
+ * its waiter may have timed out; a wait that throws the failure does.
  */
 final class ReplyFuture<T> extends CompletableFuture<T> {
   private final AtomicBoolean isClaimed = new AtomicBoolean();
+  // The last wait has ended without the outcome, and no stage receives it.
+  private volatile boolean isAbandoned;
+  private volatile TandemKVException failureForStages; // Any stage delivers it.
 
-  /** Completes with the result or exception of getOutcome, which runs only if it will be used. */
-  void deliverOutcome(Supplier<T> getOutcome) {
+  /**
+   * Completes with the result or exception of getOutcome, which runs only if it will be used.
+   *
+   * <p>A stage may get an exception and not read it, which must not block the session forever. A
+   * call that followsInterruption fails at once, before any timeout, so its stages deliver.
+   */
+  void deliverOutcome(Supplier<T> getOutcome, boolean followsInterruption) {
     if (claim()) {
       T value;
       try {
         value = getOutcome.get();
       } catch (TandemKVException failure) {
+        if (followsInterruption) {
+          failureForStages = failure;
+          if (getNumberOfDependents() > 0) {
+            failure.deliverInterruption();
+          }
+        }
         super.completeExceptionally(failure);
         return;
       }
       super.complete(value);
     }
+  }
+
+  /** Returns true, once, if a wait has timed out and the program may still need the value. */
+  boolean resumeAbandonedWait() {
+    boolean wasAbandoned = isAbandoned;
+    isAbandoned = false;
+    return wasAbandoned && !isCompletedExceptionally();
   }
 
   @Override
@@ -45,36 +68,71 @@ final class ReplyFuture<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
+    isAbandoned = false;
+    if (failureForStages != null) {
+      failureForStages.deliverInterruption();
+    }
     return new ReplyFuture<>();
   }
 
   @Override
   public T join() {
-    checkWait();
-    return super.join();
+    startWait();
+    try {
+      return super.join();
+    } catch (CompletionException exception) {
+      throw deliverCause(exception);
+    }
+  }
+
+  @Override
+  public T getNow(T valueIfAbsent) {
+    return isDone() ? join() : valueIfAbsent;
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    checkWait();
-    return super.get();
+    startWait();
+    try {
+      return super.get();
+    } catch (ExecutionException exception) {
+      throw deliverCause(exception);
+    } catch (InterruptedException exception) {
+      isAbandoned = getNumberOfDependents() == 0;
+      throw exception;
+    }
   }
 
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    checkWait();
-    return super.get(timeout, unit);
+    startWait();
+    try {
+      return super.get(timeout, unit);
+    } catch (ExecutionException exception) {
+      throw deliverCause(exception);
+    } catch (InterruptedException | TimeoutException exception) {
+      isAbandoned = getNumberOfDependents() == 0;
+      throw exception;
+    }
+  }
+
+  private static <E extends Exception> E deliverCause(E exception) {
+    if (exception.getCause() instanceof TandemKVException failure) {
+      failure.deliverInterruption();
+    }
+    return exception;
   }
 
   private boolean claim() {
     return isClaimed.compareAndSet(false, true);
   }
 
-  private void checkWait() {
+  private void startWait() {
     if (!isDone() && Connection.isEventThread()) {
       throw new IllegalStateException(
           "a stage on the event thread must not wait; use an async stage");
     }
+    isAbandoned = false;
   }
 }

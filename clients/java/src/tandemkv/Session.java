@@ -13,7 +13,7 @@ public final class Session implements AutoCloseable {
   private final Connection connection;
   private final long id;
   private long lastRequestNumber;
-  // The lost writes of each interruption that no future has reported, by request number.
+  // The lost writes of each interruption that the program has not received, by request number.
   private Map<Long, List<Long>> interruptions;
 
   Session(Connection connection, long id) {
@@ -84,7 +84,7 @@ public final class Session implements AutoCloseable {
     PendingCall call = new PendingCall(this);
     synchronized (connection) {
       connection.appendCall(call, kind, id, options, data);
-      call.setRequestNumber(++lastRequestNumber);
+      call.recordSubmission(++lastRequestNumber, interruptions != null && !interruptions.isEmpty());
     }
     connection.submitCommands();
     return call;

@@ -9,7 +9,7 @@ public final class Subscription implements AutoCloseable {
   private final long id;
   private volatile PendingCall call; // Until a future has received its notifications.
   private volatile boolean isClosed;
-  private CompletableFuture<List<Notification>> lastFuture;
+  private ReplyFuture<List<Notification>> lastFuture;
 
   Subscription(Connection connection, long id) {
     this.connection = connection;
@@ -18,9 +18,12 @@ public final class Subscription implements AutoCloseable {
 
   /**
    * Yields the next notifications: at least one, or none after {@link #close}. It fails with a
-   * {@link TandemKVException} if the subscription has failed. Cancelling the future loses none.
+   * {@link TandemKVException} if the subscription has failed. A cancellation or timeout loses none.
    */
   public synchronized CompletableFuture<List<Notification>> takeNotifications() {
+    if (lastFuture != null && lastFuture.resumeAbandonedWait()) {
+      return lastFuture;
+    }
     if (lastFuture != null && !lastFuture.isDone()) {
       throw new IllegalStateException("another call waits for this subscription");
     }

@@ -2,7 +2,10 @@ package tandemkv;
 
 import java.util.List;
 
-/** A failed call. Only with {@link ErrorCode#INDETERMINATE} may it be applied. */
+/**
+ * A failed call. Only with {@link ErrorCode#INDETERMINATE} may it be applied. Reading its code,
+ * {@link #isInterruption} or its lost writes delivers an interruption, as a throwing wait does.
+ */
 public final class TandemKVException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
@@ -12,6 +15,7 @@ public final class TandemKVException extends RuntimeException {
   private final boolean isRepeat;
   private final long interruptedBy;
   private volatile Long[] lostWrites; // Null unless this exception reports an interruption.
+  private transient volatile Session interruptedSession;
 
   TandemKVException(ErrorCode code, String message) {
     this(code, message, 0, 0, false, 0);
@@ -28,6 +32,7 @@ public final class TandemKVException extends RuntimeException {
   }
 
   public ErrorCode getCode() {
+    deliverInterruption();
     return code;
   }
 
@@ -56,12 +61,23 @@ public final class TandemKVException extends RuntimeException {
    * submitted since {@link #getInterruptedBy} fails too, and later ones run.
    */
   public boolean isInterruption() {
+    deliverInterruption();
     return lostWrites != null;
   }
 
   /** Returns the request numbers of lost causal writes, if {@link #isInterruption}. */
   public List<Long> getLostWrites() {
-    return lostWrites == null ? List.of() : List.of(lostWrites);
+    return isInterruption() ? List.of(lostWrites) : List.of();
+  }
+
+  void setInterruptedSession(Session session) {
+    interruptedSession = session;
+  }
+
+  void deliverInterruption() {
+    if (interruptedSession != null) {
+      interruptedSession.deliverFailure(this);
+    }
   }
 
   void markAsInterruption(List<Long> requestNumbers) {

@@ -93,7 +93,7 @@ internal static class Checks
         // The requests exceed MaxPendingRequestCount, unless this thread is slower than the cluster.
         while (steps == null || !steps.Any(task => task.IsFaulted))
         {
-            steps = Enumerable.Range(0, 100).Select(index => session.ExecuteAsync(step)).ToArray();
+            steps = Enumerable.Range(0, 100).Select(async index => await session.ExecuteAsync(step)).ToArray();
             bool wasDelivered = steps.Any(task => task.IsFaulted);
             SpinWait.SpinUntil(() => gameLoop.Continuations.Count == steps.Count(task => !task.IsCompleted));
             PendingCall reward = session.Submit(new Request().IncrementField("csharp:quest", "reward", 1));

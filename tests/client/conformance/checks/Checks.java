@@ -1,10 +1,14 @@
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import tandemkv.Client;
 import tandemkv.ClientOptions;
 import tandemkv.Consistency;
+import tandemkv.Notification;
 import tandemkv.PendingCall;
 import tandemkv.Reply;
 import tandemkv.Request;
@@ -14,7 +18,7 @@ import tandemkv.TandemKVException;
 
 /** Checks what only the Java client has. test_languages.py runs it. */
 final class Checks {
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws Exception {
     CompletableFuture<String> warning = new CompletableFuture<>();
     ClientOptions options = new ClientOptions()
                                 .setDefaultTimeout(Duration.ofMinutes(1))
@@ -27,6 +31,7 @@ final class Checks {
       checkInvalidArguments(client.openSession());
       checkConcurrentSubmissions(client.openSession());
       checkBlockingStage(client);
+      checkNotificationTimeout(client);
       warning.join();
     }
     System.out.println("passed");
@@ -82,6 +87,27 @@ final class Checks {
             index -> CompletableFuture.runAsync(submitRequests, task -> new Thread(task).start()))
         .toList()
         .forEach(CompletableFuture::join);
+  }
+
+  private static void checkNotificationTimeout(Client client) throws Exception {
+    Session session = client.openSession();
+    Request request = new Request().incrementField("java:polled", "count", 1);
+    try (Subscription subscription = client.subscribeKey("java:polled")) {
+      subscription.takeNotifications().join();
+      CompletableFuture<List<Notification>> future = subscription.takeNotifications();
+      try {
+        future.get(1, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException exception) {
+        session.execute(request).join();
+      }
+      while (!future.isDone()) {
+        Thread.yield();
+      }
+      long firstIndex = subscription.takeNotifications().get(1, TimeUnit.MINUTES).get(0).index();
+      session.execute(request).join();
+      check(subscription.takeNotifications().join().get(0).index() > firstIndex,
+          "a notification was repeated");
+    }
   }
 
   /** The stage runs on the event thread, where its wait could never end. */
