@@ -49,7 +49,7 @@ CommandDefinitions get_transaction_commands();
 CommandDefinitions get_session_commands();
 CommandDefinitions get_server_commands();
 
-// Whether SET accepts words after its key and value.
+// Whether words have the syntax of the options of SET, even with an invalid time.
 bool are_set_options(const Command& command, Arguments words);
 
 // All families.

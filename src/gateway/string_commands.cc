@@ -205,7 +205,7 @@ void translate_increment(Command& command) {
 bool are_set_options(const Command& command, Arguments words) {
   Command trial(command.arguments, Consistency::Strong, command.state, command.environment);
   parse_set_options(trial, words, /*is_set=*/true);
-  return trial.get_error().empty();
+  return trial.get_error() != syntax_error;
 }
 
 CommandDefinitions get_string_commands() {

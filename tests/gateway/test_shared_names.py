@@ -8,7 +8,7 @@ from resp_connection import Error
 @pytest.mark.parametrize("command", [
     "SET KEY me", "SET KEY me NX", "set KEY me xx", "SET KEY me GET", "SET KEY me KEEPTTL",
     "SET KEY me NX PX 9000", "SET KEY me NX GET EX 9", "PEXPIRE KEY 9000 NX", "APPEND KEY text",
-    "GET KEY"])
+    "GET KEY", "SET KEY me NX GET EX 0"])
 def test_redis_command_after_idempotency_key_is_no_operation(default_connection, key, command):
     reply, count = default_connection.run_pipeline(
         f"APPLY ID {key} {command.replace('KEY', key)}", f"EXISTS {key}")

@@ -7,7 +7,7 @@ Found by model-labelled testers in 0.3.3. Only the chosen fixes were built, so t
 It parsed as the operation `SET key field value`, and the error for a plain `SET` led there. Four operations have a Redis command's name.
 `GET` and `APPEND` differ in their arity, so they already failed. `SET lock me NX GET EX 10` even parsed as two operations. `PEXPIRE` has the same effect, but replied `[OK]` for a lock that had expired.
 
-**Fix.** A request that is also one valid Redis `SET` is refused, and the errors name the block that works. A lone keyed `PEXPIRE` replies 0 for an absent key.
+**Fix.** A request that has the syntax of one Redis `SET` is refused, and the errors name the block that works. At first its time had to be valid too, so `SET lock me NX GET EX 0` still ran as two operations. A lone keyed `PEXPIRE` replies 0 for an absent key.
 
 **Rejected.** Reading it as Redis does: a program that sets the field `country` to `XX` would then replace its player's record with a string, and so would a forgotten value.
 
