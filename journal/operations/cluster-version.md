@@ -40,8 +40,8 @@ the lookup in each request was the only protection until a background search had
 | Run I6 again on every upgraded cluster, as a review proposed | Refuses keyed requests for a checkpoint and a scan in the middle of a rolling upgrade. Rejected |
 | Run I6 when a node opens data of 0.2.0 | Chosen. That upgrade stops the cluster anyway |
 
-For a cluster of 0.3.x, each process searches the shards that it leads once more, without refusing anything. A gap remains only if a 0.2.0 cluster with unexpired keys of 0.1.0
-ran 0.3.3 for less time than that release's own search takes, and was then upgraded again. The search was repeated after every checkpoint before.
+For a cluster of 0.3.x, each process searches the shards that it leads once more, without refusing anything. That left a gap, so
+[the version now waits for the search](../bugs/upgrade/old-key-is-applied-twice-after-three-upgrades.md).
 
 Stored outcomes index the request's own operations, so they stay valid without the second test.
 

@@ -41,6 +41,8 @@ class SimulatedNode {
   void send_initial_map(const ClusterMap& map);
   // Precondition: has_admin_service. The change may fail, and is lost if the process is down.
   void submit_map_change(const MapChange& change);
+  // Precondition: has_admin_service, and the process is running.
+  MapController& get_map_controller() { return admin_service_->get_map_controller(); }
   void set_disk_latency(Duration max_latency);
   // What the node measures. Its writes succeed regardless.
   void set_disk_budget(const DiskBudget& budget) {

@@ -121,12 +121,16 @@ std::string format_version_line(const ClusterStatus& status) {
   for (const NodeId node : status.outdated_nodes) {
     nodes.push_back(to_integer(node));
   }
-  return fmt::format(
-      "Version  {}; cluster version {}{}\n",
-      fmt::join(group_nodes(status, &NodeStatus::version), ", "), status.cluster_version,
-      nodes.empty()
-          ? ""
-          : fmt::format(", until node {} has been upgraded or removed", format_ranges(nodes)));
+  std::string condition;
+  if (!nodes.empty()) {
+    condition = fmt::format(", until node {} has been upgraded or removed", format_ranges(nodes));
+  } else if (status.unsearched_shard_count > 0) {
+    condition = fmt::format(", until {} shards have converted the idempotency keys of 0.1.0",
+                            status.unsearched_shard_count);
+  }
+  return fmt::format("Version  {}; cluster version {}{}\n",
+                     fmt::join(group_nodes(status, &NodeStatus::version), ", "),
+                     status.cluster_version, condition);
 }
 
 std::string format_scrub_line(const ClusterStatus& status) {

@@ -1,6 +1,7 @@
 #include "cluster/cluster_map.h"
 
 #include <algorithm>
+#include <iterator>
 #include <string_view>
 
 namespace tandemkv {
@@ -40,6 +41,25 @@ std::vector<NodeId> ClusterMap::list_outdated_nodes() const {
     }
   }
   return outdated_nodes;
+}
+
+// Only a cluster that release 0.1 has created lacks founding_disks, and can have such keys.
+std::vector<ShardId> ClusterMap::list_unsearched_shards() const {
+  std::vector<ShardId> shards;
+  if (cluster_version < current_cluster_version && founding_disks.empty()) {
+    for (std::uint32_t shard = 0; shard + 1 < placement.size(); ++shard) {
+      if (!std::ranges::binary_search(searched_shards, ShardId{shard})) {
+        shards.push_back(ShardId{shard});
+      }
+    }
+  }
+  return shards;
+}
+
+std::vector<ShardId> ClusterMap::list_awaited_conversions() const {
+  std::vector<ShardId> shards;
+  std::ranges::set_union(unconverted_shards, list_unsearched_shards(), std::back_inserter(shards));
+  return shards;
 }
 
 bool ClusterMap::is_legacy_node(NodeId node) const {

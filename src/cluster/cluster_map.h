@@ -76,6 +76,8 @@ struct ClusterMap {
   // J1. Like the settings, it may be newer than the rest of a node's map.
   ClusterVersion cluster_version = min_cluster_version;
   std::vector<NodeId> upgraded_nodes;  // They have reported a later cluster version.
+  // I6, sorted: their leaders have reported a conversion below current_cluster_version.
+  std::vector<ShardId> searched_shards;
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
@@ -85,6 +87,10 @@ struct ClusterMap {
   [[nodiscard]] bool is_move_source(ShardId shard, NodeId node) const;
   // The nodes that keep cluster_version below current_cluster_version.
   [[nodiscard]] std::vector<NodeId> list_outdated_nodes() const;
+  // I6: the shards that do so, since release 0.3.3 may not have finished their conversion.
+  [[nodiscard]] std::vector<ShardId> list_unsearched_shards() const;
+  // The shards for whose conversion keyed requests or the cluster version wait.
+  [[nodiscard]] std::vector<ShardId> list_awaited_conversions() const;
   [[nodiscard]] bool is_legacy_node(NodeId node) const;
   // True if a disk of node that has node_cluster_id is a disk of this cluster.
   [[nodiscard]] bool accepts_node(NodeId node, ClusterId node_cluster_id) const;
@@ -95,7 +101,7 @@ struct ClusterMap {
     visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes, self.settings);
     visit.visit_added(self.full_nodes);
     visit.visit_added(self.unconverted_shards);
-    visit.visit_added(self.cluster_version, self.upgraded_nodes);
+    visit.visit_added(self.cluster_version, self.upgraded_nodes, self.searched_shards);
   }
 };
 

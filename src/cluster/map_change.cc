@@ -105,9 +105,17 @@ void record_version_report(ClusterMap& map, NodeId node) {
   if (std::ranges::count(map.list_outdated_nodes(), node) > 0) {
     map.upgraded_nodes.push_back(node);
   }
-  if (map.list_outdated_nodes().empty()) {
+  if (map.list_outdated_nodes().empty() && map.list_unsearched_shards().empty()) {
     map.cluster_version = std::max(map.cluster_version, current_cluster_version);
     map.upgraded_nodes.clear();
+    map.searched_shards.clear();
+  }
+}
+
+void record_conversion(ClusterMap& map, ShardId shard) {
+  std::erase(map.unconverted_shards, shard);
+  if (std::ranges::binary_search(map.list_unsearched_shards(), shard)) {
+    map.searched_shards.insert(std::ranges::upper_bound(map.searched_shards, shard), shard);
   }
 }
 
@@ -165,7 +173,7 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       std::erase(map.full_nodes, change.node);
       break;
     case MapChangeKind::ReportConverted:
-      std::erase(map.unconverted_shards, change.shard);
+      record_conversion(map, change.shard);
       break;
     case MapChangeKind::ReportVersion:
       record_version_report(map, change.node);

@@ -59,6 +59,29 @@ TEST_F(ClusterVersionScenario, RisesOnceEveryNodeHasReportedIt) {
   wait_for_current_version();
 }
 
+TEST_F(ClusterVersionScenario, WaitsForConversionOfEveryShard) {
+  options_.has_admin_service = true;
+  options_.shard_count = 2;
+  start_nodes();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    wait_until("the node has joined", [&] { return node.get_node().has_cluster(); });
+  }
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    // As in a cluster of release 0.1. The simulated creation needs the list.
+    const_cast<ClusterMap&>(node.get_node().get_cluster_map()).founding_disks.clear();
+    node.get_map_controller().is_shard_converted = [](ShardId shard) {
+      return shard == second_shard;
+    };
+  }
+  run_for(5s);
+  EXPECT_THAT(list_versions(), Each(min_cluster_version));
+  EXPECT_THAT(get_map(1).list_outdated_nodes(), ElementsAre());
+  EXPECT_THAT(get_map(1).list_unsearched_shards(), ElementsAre(first_shard));
+
+  get_node(2).get_map_controller().is_shard_converted = [](ShardId) { return true; };
+  wait_for_current_version();
+}
+
 TEST_F(ClusterVersionScenario, SurvivesRestartAndLaterMapWithoutIt) {
   start_cluster();
   ClusterMap old_map = cluster_->get_map();

@@ -8,13 +8,16 @@ import subprocess
 import threading
 
 import pytest
+import tandemkv
 from account_check import check_account
 from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY
 from gateway_process import start_gateway
 from load_process import LoadProcess, make_client_environment
+from make_killed_cluster import write_version_1_keys
 from manual_cluster import prepare_cluster, wait_until
 from resp_connection import RespConnection
 from tandemkv import Client
+from test_released_data import FIRST_RELEASE, extract_archive, is_reported_as_duplicate
 
 PREVIOUS_RELEASE = "3fa47af"
 RELEASE_DIRECTORY = BIN_DIRECTORY.parent / "releases" / PREVIOUS_RELEASE
@@ -26,10 +29,14 @@ pytestmark = pytest.mark.skipif(
     reason=f"the checkout's history lacks commit {PREVIOUS_RELEASE}")
 
 
-@pytest.fixture
-def cluster():
+@pytest.fixture(autouse=True)
+def build_previous_release():
     subprocess.run([SOURCE_DIRECTORY / "scripts/build-release", PREVIOUS_RELEASE,
                     RELEASE_DIRECTORY], check=True)
+
+
+@pytest.fixture
+def cluster():
     with prepare_cluster(shard_count=6) as cluster:
         cluster.config_path.write_text(cluster.config_path.read_text().replace(
             "[settings]", '[settings]\ncheckpoint_interval = "1s"\nretained_log_bytes = "64KiB"'))
@@ -143,3 +150,23 @@ def test_old_programs_cannot_join_or_lower_the_version(cluster):
 
     restart_node(cluster, 3)
     wait_for_version(cluster, 4, [])
+
+
+def test_version_waits_for_keys_that_the_previous_release_has_not_converted():
+    with prepare_cluster(name="released") as cluster:
+        extract_archive(FIRST_RELEASE, cluster.directory)
+        cluster.add_setting('checkpoint_interval = "3600s"')
+        cluster.program = OLD_PROGRAM
+        cluster.spawn_nodes(1, 2, 3)
+        cluster.add_cluster_id()
+        cluster.wait_until_healthy()
+        # As after a run of 0.2.0: no shard is listed as unconverted, and no checkpoint has them.
+        with Client(cluster.config_path, default_timeout=30) as client:
+            keys = write_version_1_keys(tandemkv, client.open_session(), "unconverted")
+        cluster.kill_nodes(1, 2, 3)
+        cluster.program = NEW_PROGRAM
+        cluster.spawn_nodes(1, 2, 3)
+        wait_for_version(cluster, 4, [])
+
+        with Client(cluster.config_path, default_timeout=30) as client:
+            assert all(is_reported_as_duplicate(client, key) for key in keys)

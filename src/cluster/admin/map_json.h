@@ -32,7 +32,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredSettings, version, assignments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterMap, version, nodes, placement, evacuations,
                                                 moves, cluster_id, founding_disks, legacy_nodes,
                                                 settings, full_nodes, cluster_version,
-                                                upgraded_nodes)
+                                                upgraded_nodes, searched_shards)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapChange, kind, node, shard, new_node, members,
                                    allows_reduced_tolerance, cluster_id, assignments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IdentityReport, cluster_id, disk_id, placement_hash,

@@ -142,14 +142,15 @@ void MapController::report_space(std::vector<MapChange>& reports) const {
   }
 }
 
-// J1. If the last outdated node was removed, any node's report raises the version.
+// J1. After the last removal or conversion, any node's report raises the version.
 void MapController::report_version(std::vector<MapChange>& reports) const {
   const ClusterMap& map = node_.get_cluster_map();
   if (map.cluster_version >= current_cluster_version) {
     return;
   }
   if (const std::vector<NodeId> nodes = map.list_outdated_nodes();
-      nodes.empty() || std::ranges::count(nodes, node_.get_id()) > 0) {
+      (nodes.empty() && map.list_unsearched_shards().empty()) ||
+      std::ranges::count(nodes, node_.get_id()) > 0) {
     reports.push_back({MapChangeKind::ReportVersion, node_.get_id()});
   }
 }
@@ -160,7 +161,7 @@ void MapController::report_upgrade(std::vector<MapChange>& reports) const {
           plan_id_change(node_.get_config(), map, node_.get_id(), node_.get_random())) {
     reports.push_back(std::move(*change));
   }
-  for (const ShardId shard : map.unconverted_shards) {
+  for (const ShardId shard : map.list_awaited_conversions()) {
     if (is_shard_converted(shard)) {
       reports.push_back({.kind = MapChangeKind::ReportConverted, .shard = shard});
     }

@@ -90,7 +90,8 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
           (nodes && !decode_fields(*nodes, map.nodes)) ||
           (full_nodes && !decode_fields(*full_nodes, map.full_nodes)) ||
           (shards && !decode_fields(*shards, map.unconverted_shards)) ||
-          (upgraded_nodes && !decode_fields(*upgraded_nodes, map.upgraded_nodes)) ||
+          (upgraded_nodes &&
+           !decode_fields(*upgraded_nodes, map.upgraded_nodes, map.searched_shards)) ||
           map.placement.size() != node_.get_config().shard_count + 1) {
         callback(make_error(
             ErrorCode::IoError,
@@ -172,7 +173,7 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
     }
     write_part(layout_part, MapLayout{map});
     write_part(full_nodes_part, map.full_nodes);
-    write_part(upgraded_nodes_part, map.upgraded_nodes);
+    write_part(upgraded_nodes_part, map.upgraded_nodes, map.searched_shards);
     request.set_integer(map_key, cluster_version_field, map.cluster_version);
     if (map.unconverted_shards != node_.get_cluster_map().unconverted_shards) {
       write_part(unconverted_shards_part, map.unconverted_shards);
