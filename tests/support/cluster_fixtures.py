@@ -79,9 +79,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_cluster(*options):
+def run_cluster(*options, program=BIN_DIRECTORY / "tandemkv"):
     with tempfile.TemporaryDirectory(prefix="tandemkv-test-") as directory:
         cluster = Cluster(pathlib.Path(directory))
+        cluster.program = program
         try:
             cluster.start_nodes("--base-port", str(reserve_ports(MAX_NODE_COUNT)),
                                 "--set", "settings.wal_segment_bytes=1MiB", *options)

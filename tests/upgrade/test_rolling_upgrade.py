@@ -10,7 +10,7 @@ import threading
 import pytest
 import tandemkv
 from account_check import check_account
-from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY
+from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, run_cluster
 from gateway_process import start_gateway
 from load_process import LoadProcess, make_client_environment
 from make_killed_cluster import write_version_1_keys
@@ -170,3 +170,33 @@ def test_version_waits_for_keys_that_the_previous_release_has_not_converted():
 
         with Client(cluster.config_path, default_timeout=30) as client:
             assert all(is_reported_as_duplicate(client, key) for key in keys)
+
+
+def test_check_fails_while_a_drained_node_holds_the_version_back(cluster):
+    cluster.declare_nodes(4)
+    cluster.program = OLD_PROGRAM
+    cluster.spawn_nodes(4)
+    cluster.run_client_command("node", "add", "4")
+    cluster.kill_nodes(4)
+    cluster.run_client_command("node", "drain", "4")
+    for node_id in (1, 2):
+        restart_node(cluster, node_id)
+        cluster.wait_until_healthy()
+    restart_node(cluster, 3)
+
+    def is_only_version_outdated():
+        status = cluster.get_status()
+        return status["outdated_nodes"] == [4] and not any(
+            shard["problem"] for shard in [*status["shards"], status["metadata_shard"]])
+
+    wait_until(is_only_version_outdated)
+    assert "until node 4 has been upgraded or removed" in cluster.get_error("status", "--check")
+    cluster.run_client_command("node", "remove", "4")
+    wait_for_version(cluster, 4, [])
+
+
+def test_local_start_upgrades_one_of_two_sole_replica_nodes():
+    with run_cluster("--nodes", "2", program=OLD_PROGRAM) as cluster:
+        cluster.program = NEW_PROGRAM
+        cluster.restart_node(1)
+        assert "0.3.3 (node 2), 0.4.0 (node 1)" in cluster.run_client_command("status")

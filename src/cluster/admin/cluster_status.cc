@@ -280,10 +280,11 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       .evacuations = map.evacuations,
       .moves = map.moves,
       .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size()};
-  // After the last node's upgrade, the version is about to rise.
+  // After the last running node's upgrade, the operator must wait for the version to rise. A node
+  // that is down prevents that even if it is evacuated.
   status.is_healthy = std::ranges::any_of(map.nodes, [&](const MapNode& node) {
     const Result<NodeReport>& report = reports.at(node.id);
-    return !report.is_ok() || report->process.feature_level <= map.cluster_version;
+    return report.is_ok() && report->process.feature_level <= map.cluster_version;
   });
   std::vector<ReplicaReports> replicas(map.placement.size());
   const ReplicaReport empty_replica;

@@ -59,7 +59,7 @@ struct ShardStatus {
 
 struct ClusterStatus {
   // No shard or clock has a problem, every node that is not evacuated is up, and the cluster
-  // version is not about to rise.
+  // version is the highest that the running nodes permit.
   bool is_healthy = false;
   ClusterId cluster_id = ClusterId::None;
   // N5: the nodes from which some node still accepts a data directory of version 0.1.0.
