@@ -5,8 +5,8 @@ against one divergent replica, and the shard refuses the record until an operato
 rebuild`.
 
 Steps, with 3 nodes and 1 shard that node 1 leads:
-1. Write a value. A preloaded library changes one byte of it in node 2's receive buffer, as a memory
-error would.
+1. Write a value. A preloaded library changes one byte of it in node 2's cell, as a memory error
+   would.
 2. Give node 3 an empty directory. It gets a snapshot from node 1, which starts a scrub.
 3. Read another record, and the value.
 
@@ -18,50 +18,18 @@ Got: `status` counts the shard as available.
 """
 
 import shutil
-import subprocess
 import sys
 import time
 
+from conflict_support import BALANCE, ConflictCluster
 from report_support import Client, Request, report_result, try_request, wait_until
-from storage_support import StorageCluster
 
-VALUE = b"ORIGINAL-VALUE-0123456789"
-LIBRARY_SOURCE = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <string.h>
-#include <sys/socket.h>
-#include <unistd.h>
-static ssize_t change_value(void* buffer, ssize_t size) {
-  for (char* match; size > 0 && (match = memmem(buffer, size, "ORIGINAL-VALUE", 14));) *match = 'X';
-  return size;
-}
-ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
-  return change_value(
-      buffer, ((__typeof__(recv)*)dlsym(RTLD_NEXT, "recv"))(descriptor, buffer, size, flags));
-}
-ssize_t read(int descriptor, void* buffer, size_t size) {
-  return change_value(buffer,
-                      ((__typeof__(read)*)dlsym(RTLD_NEXT, "read"))(descriptor, buffer, size));
-}
-"""
-
-with StorageCluster(3, 1) as cluster:
-    library_path = cluster.directory / "change_value.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-x", "c", "-o", library_path, "-", "-ldl"],
-        input=LIBRARY_SOURCE,
-        text=True,
-        check=True,
-    )
-    if "--control" not in sys.argv:
-        cluster.extra_environments[2] = {"LD_PRELOAD": str(library_path)}
-    cluster.start_cluster()
-    cluster.require_command("shard", "transfer", 0, 1)
-    assert wait_until(lambda: cluster.get_leader_count(1) == 1, 20)
+with ConflictCluster(3, 1) as cluster:
+    cluster.start_cluster(faulty_node_id=None if "--control" in sys.argv else 2)
+    cluster.transfer_leadership(1)
     client = Client(cluster.config)
     client.open_session().execute_request(
-        Request().set_field("player", "item", VALUE).set_field("other", "coins", 5)
+        Request().set_field("player", "coins", BALANCE).set_field("other", "coins", 5)
     )
     time.sleep(1)
     assert (cluster.run_command("shard", "compare").returncode == 0) == ("--control" in sys.argv)
@@ -74,7 +42,7 @@ with StorageCluster(3, 1) as cluster:
     def read_values():
         return [
             try_request(client, Request(timeout=2).get_field(*names))
-            for names in (("other", "coins"), ("player", "item"))
+            for names in (("other", "coins"), ("player", "coins"))
         ]
 
     if not {"--control", "--without-operator"} & set(sys.argv):
@@ -88,6 +56,6 @@ with StorageCluster(3, 1) as cluster:
         if other_value != b"5" or isinstance(value, bytes):
             report_result(False, f"before the rebuild, the reads return {[other_value, value]}")
         cluster.require_command("shard", "rebuild", 0, 2)
-    is_served = wait_until(lambda: read_values() == [b"5", VALUE], 30)
+    is_served = wait_until(lambda: read_values() == [b"5", b"%d" % BALANCE], 30)
     print(cluster.run_command("status").stdout)
     report_result(is_served, f"the reads return {read_values()}")

@@ -16,63 +16,24 @@ Got: node 4 serves the wrong value, and removes node 2.
 
 import shutil
 import signal
-import subprocess
 import sys
 import time
 
-from report_support import Client, Request, report_result, try_request, wait_until
-from storage_support import StorageCluster
+from conflict_support import BALANCE, ConflictCluster
+from report_support import report_result, wait_until
 
-VALUE = b"ORIGINAL-VALUE-0123456789"
-LIBRARY_SOURCE = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <string.h>
-#include <sys/socket.h>
-#include <unistd.h>
-static ssize_t change_value(void* buffer, ssize_t size) {
-  for (char* match; size > 0 && (match = memmem(buffer, size, "ORIGINAL-VALUE", 14));) *match = 'X';
-  return size;
-}
-ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
-  return change_value(
-      buffer, ((__typeof__(recv)*)dlsym(RTLD_NEXT, "recv"))(descriptor, buffer, size, flags));
-}
-ssize_t read(int descriptor, void* buffer, size_t size) {
-  return change_value(buffer,
-                      ((__typeof__(read)*)dlsym(RTLD_NEXT, "read"))(descriptor, buffer, size));
-}
-"""
-
-with StorageCluster(4, 1, 3, repair_delay="5s") as cluster:
-    library_path = cluster.directory / "change_value.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", library_path, "-", "-ldl"],
-                   input=LIBRARY_SOURCE, text=True, check=True)
-    cluster.extra_environments[1] = {"LD_PRELOAD": str(library_path)}
+with ConflictCluster(4, 1, 3, repair_delay="5s") as cluster:
     cluster.start_cluster()
     assert cluster.get_status()["shards"][0]["voters"] == [1, 2, 3]
-
-    def transfer_leadership(node_id):
-        cluster.require_command("shard", "transfer", 0, node_id)
-        assert wait_until(lambda: cluster.get_leader_count(node_id) == 1, 20)
-
-    def has_conflict():
-        return "replicas differ" in cluster.get_status()["shards"][0]["problem"]
-
-    def read_value():
-        return try_request(client, Request(timeout=2).get_field("player", "item"))
-
-    transfer_leadership(2)
-    client = Client(cluster.config)
-    client.open_session().execute_request(Request().set_field("player", "item", VALUE))
+    cluster.write_balance()
     cluster.write_accounts(1000)
     time.sleep(1)
-    transfer_leadership(1)
+    cluster.transfer_leadership(1)
     cluster.stop_nodes(3)
     shutil.rmtree(cluster.get_data_directory(3))
     cluster.start_nodes(3)
-    assert wait_until(has_conflict, 30)
-    assert not isinstance(read_value(), bytes)
+    assert wait_until(cluster.has_conflict, 30)
+    assert not isinstance(cluster.read_balance(), bytes)
     cluster.stop_nodes(2, signal_number=signal.SIGTERM)
     time.sleep(12)
     cluster.start_nodes(2)
@@ -80,11 +41,12 @@ with StorageCluster(4, 1, 3, repair_delay="5s") as cluster:
     time.sleep(15 if "--control" in sys.argv else 0)
     cluster.stop_nodes(2)
     if is_promoted:
-        transfer_leadership(4)
+        cluster.transfer_leadership(4)
     time.sleep(8)
     cluster.start_nodes(2)
-    wait_until(lambda: isinstance(read_value(), bytes), 10)
+    wait_until(lambda: isinstance(cluster.read_balance(), bytes), 10)
     time.sleep(2)
-    value = read_value()
+    value = cluster.read_balance()
     print(cluster.run_command("status").stdout)
-    report_result(value == VALUE or not isinstance(value, bytes), f"the read returns {value!r}")
+    report_result(not isinstance(value, bytes) or int(value) == BALANCE,
+                  f"the read returns {value!r}")
