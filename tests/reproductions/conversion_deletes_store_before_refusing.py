@@ -35,10 +35,15 @@ with Client(sys.argv[1], default_timeout=30) as client:
 """
 
 
+def is_node_ready():
+    cluster.run_command("clock", "confirm")  # Release 0.1.0 stores no time, and lacks the command.
+    return cluster.is_healthy()
+
+
 def start_node():
     """Returns True if the node serves, and False if it has exited."""
     cluster.start_nodes(1)
-    assert wait_until(lambda: cluster.nodes[1].poll() is not None or cluster.is_healthy(), 40)
+    assert wait_until(lambda: cluster.nodes[1].poll() is not None or is_node_ready(), 40)
     return cluster.nodes[1].poll() is None
 
 
