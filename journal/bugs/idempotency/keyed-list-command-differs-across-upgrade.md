@@ -12,4 +12,4 @@ Found by a model-labelled tester of partitions.
 
 **Outcome.** The repeat tells whether the first send was applied, and never applies it again. The upgrade steps in CHANGELOG.md now list all such commands. `list_block_repeat_across_gateway_upgrade.py` checks that list, and the script above is expected to fail.
 
-**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones ([the cluster version](../../operations/cluster-version.md)), so the script is deleted. Commit `3fa47af` has it.
+**Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones, but a stored outcome outlives its gateway. After a stop and an upgrade, 18 of the 20 repeats of the script still differ. `docs/upgrade.md` has the step.
