@@ -49,6 +49,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
   }
   if (cluster.has_frequent_scrubs()) {
     faults_.insert(faults_.end(), random_.draw_item({0, 1, 4}), &FaultInjector::damage_store_block);
+    faults_.insert(faults_.end(), random_.draw_item({0, 0, 4}),
+                   &FaultInjector::fail_over_to_unreadable_replicas);
   }
   const auto branch_names = get_branch_names();
   for (int count = random_.draw_item({0, 2, 8}); count > 0; --count) {
@@ -364,6 +366,36 @@ void FaultInjector::damage_store_block() {
       crash_node(node, draw_failure());  // Its cache is then cold.
     }
   }
+}
+
+// D7: only witnesses hold the last writes, and no running replica can read all of their records.
+// The read errors end by themselves, so no state is lost.
+void FaultInjector::fail_over_to_unreadable_replicas() {
+  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  SimulatedNode* const leader = cluster_.find_leader(shard);
+  if (leader == nullptr) {
+    return;
+  }
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.is_running()) {
+      node.request_checkpoint();  // Only a record in the store can be unreadable.
+    }
+  }
+  const Duration backlog_duration = random_.draw_duration(5ms, 30ms);
+  network_faults_.withhold_appends(*leader, backlog_duration + 1ms);
+  workload_.start_burst();
+  schedule_action(backlog_duration, [this, leader, shard] {
+    const Duration duration = 4 * draw_fault_duration();
+    leader->stop_process(Failure::ProcessCrash);
+    schedule_action(duration, [leader] { leader->start_process(); });
+    const double probability = random_.draw_item({0.1, 0.3, 1.0});
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      if (node.find_replica(shard) != nullptr) {
+        damage_cells_temporarily(cluster_, node, shard, probability,
+                                 random_.draw_duration(duration / 2, 2 * duration));
+      }
+    }
+  });
 }
 
 void FaultInjector::crash_client() { workload_.crash_client(); }

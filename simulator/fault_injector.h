@@ -58,6 +58,7 @@ class FaultInjector {
   void reboot_on_old_disks();
   void start_on_wrong_files();
   void damage_store_block();
+  void fail_over_to_unreadable_replicas();
   void change_unapplied_entry();
   void crash_client();
   void submit_map_change();

@@ -30,6 +30,21 @@ void damage_replica(SimulatedCluster& cluster, SimulatedNode& node, ShardId shar
   node.get_storage().damage_key(key);
 }
 
+void damage_cells_temporarily(SimulatedCluster& cluster, SimulatedNode& node, ShardId shard,
+                              double probability, Duration duration) {
+  cluster.get_scheduler().write_trace("fault: {} cannot read cells of shard={}", node.get_name(),
+                                      shard);
+  SimulatedStorage& storage = node.get_storage();
+  for (const std::string& key : storage.list_keys(get_prefix(node, shard))) {
+    if (cluster.get_random().draw_boolean(probability)) {
+      storage.damage_key(key);
+    }
+  }
+  node.stop_process(Failure::ProcessCrash);
+  node.start_process();
+  cluster.get_scheduler().schedule_action(duration, [&storage] { storage.clear_damage(); });
+}
+
 bool has_damaged_cells(SimulatedNode& node) {
   return absl::c_any_of(node.get_node().get_replicas(), [&](const Replica* replica) {
     return replica->get_integrity().has_damage() ||

@@ -75,4 +75,20 @@ The leader now logs each such request, and the control state keeps them in order
 
 A copy of a replica's disk from before its rebuild [could bring its wrong cells back](../bugs/damage/old-disk-revives-wrong-cells.md), so the control state also keeps the ended mismatches.
 
+## Random tests
+
+400 default seeds deferred no request. A later, model-labelled test added three faults, weighted heavily, with frequent checkpoints and scrubs.
+
+| Fault | Seeds | With a deferral | Wrong answers or losses | Shards that waited for an operator |
+|---|---|---|---|---|
+| Temporary read errors on all followers at a failover | 1,200 | 411 | 0 | 0 |
+| Also a false unlogged conflict on all followers at a failover | 1,200 | 518 | 0 | In 162 seeds |
+| The read errors, and cells that one replica loses under a logged mismatch, with its old disk put back | 1,200 | 310 | 0 | In 190 seeds |
+| The same, with an operator who rebuilds that replica and those that cannot catch up | 1,500 | 415 | 0 | In 7 seeds, all with an unconfirmed leader, for which that operator did nothing |
+
+The waiting shards that were inspected had too few independent hashes for a verdict, or a voter that needed a snapshot which a leader in conflict does not send (D4).
+Only the first fault needs no operator, so it alone is part of the simulator. With it, 29 of 1,500 default seeds defer a request.
+
+On real nodes, two stale witnesses of five made 0.3.3 replay an increment on the wrong balance. Now the increment waited through a restart of three nodes, and its client got the right result.
+
 **Tests.** `LoggedMismatchScenario`, `UnreplayedRequestScenario`, and `ConflictScenario` and `MissedConflictScenario` at both cluster versions.
