@@ -37,8 +37,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
     faults_.insert(faults_.end(), random_.draw_item({0, 0, 1, 1, 4}), fault);
   }
   faults_.push_back(&FaultInjector::fail_leader_with_backlog);
-  // The simulator takes the first id that it sees after an upgrade for that of the cluster.
-  if (disk_damage_probability_ > 0 && cluster.get_map().cluster_id != ClusterId::Legacy &&
+  // The simulator takes the first id that it sees after an upgrade for that of the cluster. Unlike
+  // a real client, a simulated one also starts without an id if the configuration has none yet.
+  if (disk_damage_probability_ > 0 && !cluster.get_config().cluster_id.empty() &&
       random_.draw_boolean(0.3)) {
     const int election_count = random_.draw_item({1, 3, 6});
     foreign_disks_ = make_foreign_disks(cluster.get_config(), random_.draw_bits(), election_count);
