@@ -8,22 +8,24 @@ const ERROR_PROPERTIES = ["name", "message", "stack", "code", "isInterruption", 
 // Returns a function that runs deliver once, and makes each of ERROR_PROPERTIES call it first.
 function deliverOnRead(failure, deliver) {
   const values = Object.fromEntries(ERROR_PROPERTIES.map((name) => [name, failure[name]]));
+  // A frozen error keeps its accessors.
+  const replaceAccessor = (name) =>
+    Reflect.defineProperty(failure, name, { value: values[name], writable: true });
   let isDelivered = false;
   const deliverOnce = () => {
     if (!isDelivered) {
       isDelivered = true;
-      for (const [name, value] of Object.entries(values)) {
-        Object.defineProperty(failure, name, { value, writable: true });
-      }
       deliver();
+      ERROR_PROPERTIES.forEach(replaceAccessor);
     }
-    return failure;
+    return values;
   };
   for (const name of ERROR_PROPERTIES) {
     Object.defineProperty(failure, name, {
       get: () => deliverOnce()[name],
       set: (value) => {
         deliverOnce()[name] = value;
+        replaceAccessor(name);
       },
     });
   }

@@ -35,6 +35,7 @@ async function main() {
     (error) => error.code,
     (error) => error.stack,
     String,
+    (error) => assert.equal(Object.freeze(error).isInterruption, true),
     (error) => assert.match(inspect(error), /isInterruption: true/),
     (error) => assert.match(JSON.stringify(error), /"isInterruption":true/),
   ]) {
