@@ -76,3 +76,7 @@ In the steadiest series the latencies were 48 to 98 µs above C's, so only Node 
 
 Go's profile is flat: 42 to 47% in Go, mostly its scheduler and collector, a quarter in the library and a sixth to a quarter in the kernel. `GOGC=800` gave 312,000/s against 186,000/s, probably because the driver has 1,000 stacks to scan and a heap of only a few MB.
 Yielding before a submission, to form larger batches, gave +4%, +2% and +20% in three series, all within the noise, and was not kept.
+
+A second profile, on a machine with a load average of 60 to 85, counted CPU time and context switches per request. With 1,000 sessions C++ used 1.3 to 1.6 µs, and Go 6.7 to 9.8 µs: half in Go, a third in the library and `malloc`, and no function above 5%.
+Pooling the calls of `Execute`, one allocation per reply and waking waiters outside the mutex changed that by -21% to +18% in six series. With the yield as well it was -27% to +2% in five, at 0.26 to 0.42 of the C++ rate. Neither was kept.
+With one session, Go made 6.3 voluntary context switches per request and C 2.2, for 121 µs against 47. The additional ones are in Go's runtime, whose threads sleep and wake at each request. Spinning would hide them only on loopback, and was not tried.
