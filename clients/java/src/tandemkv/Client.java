@@ -95,9 +95,9 @@ public final class Client implements AutoCloseable {
   /** The blocking form of {@link #closeAsync}. On the event thread, it does not wait. */
   @Override
   public void close() {
-    CompletableFuture<Void> closure = closeAsync();
+    closeAsync();
     if (!Connection.isEventThread()) {
-      closure.join();
+      connection.waitForClosure();
     }
   }
 

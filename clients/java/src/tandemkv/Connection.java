@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +17,8 @@ import java.util.function.Consumer;
 final class Connection {
   static final Encoder NOTHING = new Encoder();
   private static final int MAX_SPARE_BYTES = 4 << 20;
+  // It exceeds the library's wait for causal writes.
+  private static final long STAGE_TIMEOUT_SECONDS = 3;
 
   private static final class EventThread extends Thread {
     EventThread(Runnable task) {
@@ -32,6 +35,7 @@ final class Connection {
     thread.setDaemon(true);
     return thread;
   });
+  private final Thread eventThread = new EventThread(this::receiveEvents);
   private final Map<Long, PendingCall> calls = new ConcurrentHashMap<>();
   private Encoder commands = new Encoder();
   private Encoder spareCommands = new Encoder();
@@ -44,11 +48,21 @@ final class Connection {
       throw NativeLibrary.getLastError();
     }
     this.handleReport = handleReport;
-    new EventThread(this::receiveEvents).start();
+    eventThread.start();
   }
 
   static boolean isEventThread() {
     return Thread.currentThread() instanceof EventThread;
+  }
+
+  /**
+   * Also returns if a stage blocks the event thread, since the stage may wait for the caller, as
+   * System.exit does for a shutdown hook. The library finishes the close without that thread.
+   */
+  void waitForClosure() {
+    do {
+      closure.copy().completeOnTimeout(null, STAGE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    } while (!closure.isDone() && eventThread.getState() == Thread.State.RUNNABLE);
   }
 
   /** This and appendCall need the monitor, and submitCommands must follow without it. */

@@ -35,6 +35,17 @@ final class Checks {
       warning.join();
     }
     System.out.println("passed");
+    exitInStage(Client.open(arguments[0], options).join());
+  }
+
+  /** The event thread waits for the shutdown hook, whose close must therefore end without it. */
+  private static void exitInStage(Client client) {
+    Runtime.getRuntime().addShutdownHook(new Thread(client::close));
+    Subscription subscription = client.subscribeKey("java:exit");
+    subscription.takeNotifications().join();
+    CompletableFuture<Void> exit = subscription.takeNotifications().thenRun(() -> System.exit(0));
+    client.openSession().submit(new Request().incrementField("java:exit", "count", 1));
+    exit.join();
   }
 
   private static void check(boolean condition, String description) {
