@@ -101,6 +101,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [language-bindings](clients/language-bindings.md): A batch interface for C#, Go, Java and Node, and when a future delivers an interruption
 - [gateway-data-mapping](clients/gateway-data-mapping.md): Redis types on records
 - [gateway-pipelines](clients/gateway-pipelines.md): Merging the commands of a pipeline
+- [gateway-merged-writes](clients/gateway-merged-writes.md): Why merged writes cannot keep both their errors and their timeout
 - [gateway-reconnects](clients/gateway-reconnects.md): Silent reconnects of Redis clients
 - [gateway-leases](clients/gateway-leases.md): Fingerprints inside the write's own request
 - [gateway-write-rule](clients/gateway-write-rule.md): An exact rule in place of recognizing resends

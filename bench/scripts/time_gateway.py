@@ -62,10 +62,10 @@ class Gateway:
 
 
 @contextlib.contextmanager
-def start_gateway(options: argparse.Namespace) -> Iterator[Gateway]:
+def start_gateway(options: argparse.Namespace, *flags: str) -> Iterator[Gateway]:
     command = [options.bin_directory / "tandemkv", "gateway", "--port", "0"]
-    if "--at-least-once" in harness.run_command([*command, "--help"]):
-        command.append("--at-least-once")
+    help_text = harness.run_command([*command, "--help"])
+    command += [flag for flag in ("--at-least-once", *flags) if flag in help_text]
     with harness.start_cluster(options) as cluster, subprocess.Popen(
             [*command, "--config", cluster.get_config_path()], stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT, text=True) as process:
@@ -85,22 +85,34 @@ def format_cell(runs: list[tuple[float, ...]]) -> str:
             f"{statistics.median(gateway_us):.1f} + {statistics.median(node_us):.1f} µs")
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def make_parser(description: str, run_count: int) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     harness.add_cluster_options(parser)
     parser.add_argument("--compare", type=Path, action="append", default=[], metavar="DIRECTORY",
                         help="the bin directory of another build")
-    parser.add_argument("--runs", type=int, default=15)
+    parser.add_argument("--runs", type=int, default=run_count)
+    return parser
+
+
+def start_gateways(stack: contextlib.ExitStack, options: argparse.Namespace,
+                   *flags: str) -> list[Gateway]:
+    """Starts a cluster and a gateway of each build, with those of flags that it has."""
+    gateways = []
+    for index, bin_directory in enumerate([*options.compare, options.bin_directory]):
+        build_options = copy.copy(options)
+        build_options.bin_directory = bin_directory
+        build_options.base_port += index * 200
+        gateways.append(stack.enter_context(start_gateway(build_options, *flags)))
+    return gateways
+
+
+def main() -> int:
+    parser = make_parser(__doc__, run_count=15)
     parser.add_argument("--filter", default="", help="a regular expression for the workloads")
     options = parser.parse_args()
     bin_directories = [*options.compare, options.bin_directory]
     with contextlib.ExitStack() as stack:
-        gateways = []
-        for index, bin_directory in enumerate(bin_directories):
-            build_options = copy.copy(options)
-            build_options.bin_directory = bin_directory
-            build_options.base_port += index * 200
-            gateways.append(stack.enter_context(start_gateway(build_options)))
+        gateways = start_gateways(stack, options)
         print("| Options |", " | ".join(map(str, bin_directories)), "| Ratio |")
         print("|---" * (len(gateways) + 2) + "|")
         for arguments, command_count in WORKLOADS:

@@ -64,15 +64,21 @@ Status run_gateway(const GatewayArguments& arguments) {
   reply_budget.set_limit(MemoryPool::LargeInput, memory_bytes / 8);
   TcpTransport transport(loop, security, &reply_budget);
   transport.require_outbound_reservations();
+  const gateway::Gateway* started_gateway = nullptr;  // Only its requests can be indeterminate.
   ClientCore client(
       config, cluster->make_placement(),
       {.default_timeout = std::chrono::milliseconds(arguments.gateway.request_timeout_ms),
+       .on_resolved =
+           [&](SessionId session, const Reply& reply) {
+             started_gateway->handle_resolution(session, reply);
+           },
        .slow_request_threshold = config.settings.slow_request_threshold,
        .on_warning = log_warning,
        .is_fenceable = true},
       loop, transport, make_random_seed());
   client.set_result_budget(budget);
   gateway::Gateway gateway(config, arguments.gateway, loop, client, budget, security);
+  started_gateway = &gateway;
   const Result<std::uint16_t> port =
       gateway.start_listening(format_address(arguments.host, arguments.port));
   if (!port.is_ok()) {
@@ -146,6 +152,9 @@ void add_gateway_command(CLI::App& program) {
   command->add_flag("--at-least-once", arguments->gateway.accepts_plain_writes,
                     "Also accept writes without an idempotency key, except to strong_only_fields. "
                     "One that a client library resends runs twice");
+  command->add_flag("--merge-writes", arguments->gateway.merges_writes,
+                    "Run a pipeline's consecutive writes as one request. If that times out, its "
+                    "replies wait until its shard serves again");
   set_action(*command, [arguments] { return run_gateway(*arguments); });
   program.add_subcommand(gateway::script_worker_subcommand, "Started by the gateway")
       ->group("")

@@ -26,6 +26,7 @@ namespace {
 
 // Beyond either limit, the connection is not read.
 constexpr std::size_t max_queued_plan_count = 256;
+constexpr std::size_t max_queued_merging_plan_count = 1024;  // A keyed block has at least four.
 constexpr std::size_t max_queued_plan_bytes = mebibyte;
 // Part of the fixed memory of a connection.
 constexpr std::size_t unreserved_plan_bytes = 4 * kibibyte;
@@ -41,6 +42,8 @@ constexpr std::string_view interrupted_error =
 constexpr std::string_view interrupted_watch_error =
     "ABORTED not executed; an earlier write of this connection failed, so writes need a new one, "
     "and its WATCH keeps it open until EXEC or UNWATCH";
+constexpr std::string_view merge_timeout_error =
+    "TRYAGAIN unavailable: not applied, since a merged request of this connection timed out";
 constexpr std::string_view earlier_send_error =
     "INDETERMINATE not executed, but an earlier send may have been applied; repeat it with its "
     "idempotency key";
@@ -172,6 +175,10 @@ bool Connection::may_block() const {
   return !plans_.empty() && plans_.front().procedure && plans_.front().procedure->blocking_timeout;
 }
 
+std::size_t Connection::get_max_plan_count() const {
+  return services_.merges_writes ? max_queued_merging_plan_count : max_queued_plan_count;
+}
+
 bool Connection::is_queue_full() const {
   // The keys of the next command depend on the outcome of this block.
   if (!plans_.empty() && plans_.back().selected_database) {
@@ -179,7 +186,7 @@ bool Connection::is_queue_full() const {
   }
   return plans_.size() >= (interruption_.withholds_errors() || may_block()
                                ? max_interrupted_plan_count
-                               : max_queued_plan_count) ||
+                               : get_max_plan_count()) ||
          queued_bytes_ >= (may_block() ? max_command_bytes : max_queued_plan_bytes) ||
          (reservation_.get_byte_count() > 0 &&
           services_.environment.memory_budget.is_half_full(MemoryPool::WaitingRequests));
@@ -323,6 +330,9 @@ void Connection::run_plans() {
   while (running_count_ == 0 && !plans_.empty() && !is_stalled_ && !is_waiting) {
     is_waiting = !start_first_plan();
   }
+  if (plans_.empty()) {
+    written_shard_.reset();
+  }
   if ((is_waiting || (plans_.empty() && !close_if_finished())) &&
       !std::exchange(is_stalled_, true)) {
     services_.stalled_connections.push_back(id_);
@@ -330,7 +340,7 @@ void Connection::run_plans() {
   // Resuming at half the limit spreads its cost over many commands.
   if (is_input_paused_ && !is_queue_full() &&
       (interruption_.withholds_errors() || may_block() ||
-       plans_.size() <= max_queued_plan_count / 2)) {
+       plans_.size() <= get_max_plan_count() / 2)) {
     is_input_paused_ = false;
     services_.streams.set_input_paused(id_, false);
   }
@@ -375,6 +385,16 @@ bool Connection::start_first_plan() {
     }
     answer_first_plan(
         [](const Plan& plan, RespWriter& writer) { writer.write_error(plan.refusal); });
+  } else if (first.has_mutation && has_merge_timed_out_) {
+    // The client may have left long ago, and have written again on another connection.
+    refuse_plan(plans_.front(), merge_timeout_error);
+    interrupt_pipeline();
+  } else if (const std::optional<ShardId> shard = std::exchange(written_shard_, {});
+             const std::optional<WriteMerge> merge =
+                 shard && unmerged_count_ == 0
+                     ? select_write_merge(plans_, *shard, services_.environment.waiting_pops)
+                     : std::nullopt) {
+    run_merged_writes(*merge);
   } else if (first.action == Plan::Action::FlushSession) {
     flush_writes();
   } else if (first.action == Plan::Action::RunProcedure || first.legacy_plan ||
@@ -462,6 +482,26 @@ void Connection::run_legacy_plan() {
   plan = std::move(legacy_plan);
   running_count_ = 0;
   run_plans();
+}
+
+DetachedTask Connection::run_merged_writes(WriteMerge merge) {
+  running_count_ = merge.plan_count;
+  ProcedureContext context(services_.environment, state_, last_request_number_, state_.protocol);
+  MergedWrites writes(context, std::move(merge));
+  // A request that failed at once would call run_plans from within itself.
+  co_await context.wait_until(clock_.get_time());
+  Reply reply = co_await writes.run_request();
+  has_merge_timed_out_ = reply.status.code == ErrorCode::Indeterminate;
+  if (has_merge_timed_out_) {
+    services_.environment.unresolved_writes.add_successors(state_, services_.last_session_id);
+    reply = co_await writes.await_resolution(services_.resolution_handlers, is_shutting_down_);
+  }
+  if (reply.is_ok() || reply.status.code == ErrorCode::Indeterminate) {
+    handle_reply(reply);
+  } else {
+    unmerged_count_ = std::exchange(running_count_, 0);
+    run_plans();
+  }
 }
 
 // A flush conflicts with every write that precedes it. Below cluster version 4, and without a
@@ -552,6 +592,9 @@ void Connection::handle_reply(const Reply& reply, bool has_write_failed) {
     }
     interrupt_pipeline();
   } else {
+    if (services_.merges_writes && reply.is_ok() && plans_.front().has_mutation) {
+      written_shard_ = plans_.front().shard;
+    }
     Results results = reply.results;
     for (; running_count_ > 0; --running_count_) {
       answer_first_plan([&](const Plan& plan, RespWriter& writer) {

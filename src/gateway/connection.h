@@ -9,6 +9,7 @@
 
 #include "common/latency_histogram.h"
 #include "gateway/command.h"
+#include "gateway/merged_writes.h"
 #include "gateway/pipeline_interruption.h"
 #include "gateway/plan.h"
 #include "gateway/procedure.h"
@@ -36,6 +37,8 @@ struct ConnectionServices {
   SessionId last_session_id = 0;
   // The part of MemoryPool::WaitingRequests that connections with a blocking pop hold.
   std::size_t blocked_bytes = 0;
+  bool merges_writes = false;
+  ResolutionHandlers resolution_handlers;
 };
 
 // One Redis client connection and its session. Plans run and are answered in order.
@@ -66,6 +69,7 @@ class Connection {
  private:
   [[nodiscard]] bool is_stream_open() const;
   [[nodiscard]] bool may_block() const;
+  [[nodiscard]] std::size_t get_max_plan_count() const;
   [[nodiscard]] bool is_queue_full() const;
   [[nodiscard]] bool must_wait_for_output() const;
   void update_reservation();
@@ -95,6 +99,7 @@ class Connection {
   DetachedTask run_procedure();
   // Replaces the first plan with its legacy_plan.
   void run_legacy_plan();
+  DetachedTask run_merged_writes(WriteMerge merge);
   void abandon_procedure();
   void handle_reply(const Reply& reply, bool has_write_failed = false);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and
@@ -118,7 +123,10 @@ class Connection {
   std::size_t unmerged_count_ = 0;    // The first plans_, which failed as one request.
   Instant memory_check_time_;         // The earliest time of the next check of poll_awaited_memory.
   bool held_awaited_memory_ = false;  // At the last of those checks.
+  // For --merge-writes: that of the last request, if it applied a write and plans_ waited for it.
+  std::optional<ShardId> written_shard_;
 
+  bool has_merge_timed_out_ = false;
   bool is_closing_ = false;  // No further input is translated.
   bool is_shutting_down_ = false;
   bool has_input_ended_ = false;

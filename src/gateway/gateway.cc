@@ -54,6 +54,7 @@ Gateway::Gateway(const ClusterConfig& config, GatewayOptions options, EventLoop&
       channels_(environment_, streams_),
       output_evictor_(environment_, streams_, [this] { return list_connections(); }),
       services_{environment_, streams_} {
+  services_.merges_writes = options.merges_writes;
   loop.add_work_hook([this] { return run_pending_work(); });
 }
 
@@ -81,6 +82,13 @@ bool Gateway::poll_progress() {
     output_bytes += streams_.get_queued_bytes(id);
   }
   return std::exchange(polled_output_bytes_, output_bytes) != output_bytes || has_running_request;
+}
+
+void Gateway::handle_resolution(SessionId session, const Reply& reply) const {
+  if (const auto entry = services_.resolution_handlers.find(session);
+      entry != services_.resolution_handlers.end()) {
+    entry->second(reply);
+  }
 }
 
 void Gateway::add_metrics(MetricList& list) const {

@@ -28,6 +28,10 @@ struct GatewayOptions {
   std::uint32_t request_timeout_ms = ClientOptions().default_timeout.count();
   std::uint32_t script_timeout_ms = 5000;
   bool accepts_plain_writes = false;  // The option --at-least-once.
+  // The option --merge-writes. It makes long pipelines of writes tens of times as fast. It is off,
+  // since an outage that begins during a merged request withholds that connection's replies until
+  // it ends. It suits bulk loads. See journal/clients/gateway-merged-writes.md.
+  bool merges_writes = false;
 };
 
 // Serves the Redis protocol with one session of client for each connection. Not thread-safe.
@@ -44,6 +48,8 @@ class Gateway final : private StreamHandler {
   [[nodiscard]] bool is_drained() const { return connections_.empty(); }
   // True if a request is running, or replies have been sent since the last call.
   bool poll_progress();
+  // Must be called from ClientOptions::on_resolved.
+  void handle_resolution(SessionId session, const Reply& reply) const;
   void add_metrics(MetricList& list) const;
 
  private:

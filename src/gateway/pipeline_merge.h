@@ -1,7 +1,7 @@
 #pragma once
 
-// A session has one request in flight, so pipelined reads gain only by sharing a request. Writes
-// never share one: if it timed out, those behind the first could take effect after its error (L2).
+// A session has one request in flight, so pipelined reads gain only by sharing a request. For
+// writes, see merged_writes.h.
 
 #include <cstddef>
 #include <deque>

@@ -66,6 +66,7 @@ std::size_t insert_strong_only_guard(Request& request, std::span<const std::stri
     }
   }
   if (condition_count > 0) {
+    guarded.set_conflict_retry(request.get_conflict_retry()).set_decider(request.get_decider());
     request = std::move(guarded.add_operations(request));
   }
   return condition_count;

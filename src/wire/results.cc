@@ -94,6 +94,43 @@ bool decode_result(ErrorCode outcome, std::string_view result,
   return true;
 }
 
+std::string encode_results(std::span<const OperationResult> results) {
+  using enum ResultItemKind;
+  ByteBuffer output;
+  for (std::uint32_t index = 0; index < results.size(); ++index) {
+    const auto encode_item = [&](ResultItemKind kind, std::string_view name,
+                                 std::string_view value) {
+      encode_fields(output, ResultItem{kind, index, name, value});
+    };
+    const OperationResult& result = results[index];
+    if (result.is_skipped) {
+      encode_item(Skipped, {}, {});
+    }
+    if (result.value) {
+      encode_item(Value, {}, *result.value);
+    }
+    for (const std::string& element : result.elements) {
+      encode_item(Element, {}, element);
+    }
+    for (const Field& field : result.fields) {
+      const ResultItemKind set_kind = field.type == FieldType::Set ? SetField : SortedSetField;
+      const ResultItemKind kind = field.type == FieldType::Bytes ? BytesField : set_kind;
+      encode_item(field.is_list ? ListField : kind, field.name, field.value);
+      for (const std::string& element : field.elements) {
+        encode_item(FieldElement, {}, element);
+      }
+    }
+    for (const CollectionItem& item : result.items) {
+      if (item.sequence_number != 0) {
+        encode_item(NumberedElement, encode_sequence_number(item.sequence_number), item.value);
+      } else {
+        encode_item(ScoredMember, encode_score(item.score), item.value);
+      }
+    }
+  }
+  return std::string(output.get_view());
+}
+
 std::size_t count_result_bytes(const OperationResult& result) {
   std::size_t byte_count = result.value ? result.value->size() : 0;
   const auto add_elements = [&](const std::vector<std::string>& elements) {

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "tandemkv/reply.h"
@@ -45,6 +46,9 @@ struct ResultItem {
 // Returns false if result is malformed.
 [[nodiscard]] bool decode_result(ErrorCode outcome, std::string_view result,
                                  std::span<const std::uint32_t> operation_indexes, Reply& reply);
+
+// The inverse of decode_result, for a success without operation_indexes.
+std::string encode_results(std::span<const OperationResult> results);
 
 // The memory that result has allocated.
 std::size_t count_result_bytes(const OperationResult& result);

@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 
+from cluster_fixtures import reserve_ports
 from gateway_process import start_gateway
 from resp_connection import RespConnection
 
@@ -29,6 +30,18 @@ def default_gateway(cluster):
 @pytest.fixture(scope="module")
 def second_gateway(cluster):
     with start_gateway(cluster) as process:
+        yield process
+
+
+@pytest.fixture(scope="module")
+def metrics_address():
+    """That of merging_gateway."""
+    return f"127.0.0.1:{reserve_ports(1)}"
+
+
+@pytest.fixture(scope="module")
+def merging_gateway(cluster, metrics_address):
+    with start_gateway(cluster, "--merge-writes", "--metrics-address", metrics_address) as process:
         yield process
 
 

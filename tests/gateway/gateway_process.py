@@ -2,6 +2,7 @@ import contextlib
 import dataclasses
 import re
 import subprocess
+import urllib.request
 
 from cluster_fixtures import BIN_DIRECTORY
 
@@ -31,3 +32,9 @@ def start_gateway(cluster, *options, port=0, expected_status=0, at_least_once=Tr
             process.terminate()
             print(process.stdout.read())
     assert process.returncode == expected_status
+
+
+def count_requests(metrics_address):
+    """Returns the number of requests that the gateway with metrics_address has finished."""
+    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as page:
+        return sum(map(int, re.findall(rb"client_request_seconds_count\S* (\d+)", page.read())))

@@ -216,20 +216,18 @@ def test_unavailable_shard_fails_only_its_own_writes(library, make_cluster):
     assert sorted(written_keys) == keys
 
 
-def test_client_that_is_slow_to_read_keeps_its_connection(gateway, connection, key):
+def test_client_that_is_slow_to_read_keeps_its_connection(merging_gateway, key):
     value = b"v" * 2**23
-    command_count = 600_000
-    write_interval = 1000  # Each write takes a durable round trip.
-    connection.run_command(["SET", f"{key}:large", value])
-    with RespConnection(gateway.port) as loader:
+    write_count = 600_000
+    with (RespConnection(merging_gateway.port) as connection,
+          RespConnection(merging_gateway.port) as loader):
+        connection.run_command(["SET", f"{key}:large", value])
         loader.socket.settimeout(300)
         connection.send_commands(*[f"GET {key}:large"] * 2, f"INCR {key}")
         resume_time = time.monotonic() + 15
         loader.socket.sendall(b"".join(
-            encode_command("SET", "slow:last", index) if index % write_interval == 0
-            else encode_command("CLIENT", "SETNAME", index)
-            for index in range(1, command_count + 1)))
+            encode_command("SET", "slow:last", index) for index in range(write_count)))
         time.sleep(max(resume_time - time.monotonic(), 0))
-        assert loader.reader.read(5 * command_count) == b"+OK\r\n" * command_count
-    assert [connection.read_reply() for _ in range(3)] == [value, value, 1]
-    assert connection.run_command("GET slow:last") == b"%d" % command_count
+        assert loader.reader.read(5 * write_count) == b"+OK\r\n" * write_count
+        assert [connection.read_reply() for _ in range(3)] == [value, value, 1]
+        assert connection.run_command("GET slow:last") == b"%d" % (write_count - 1)

@@ -1,18 +1,16 @@
 """The order, the deadlines and the cost of the commands that wait in a gateway."""
 
 import contextlib
-import re
 import select
 import signal
 import socket
 import threading
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from cluster_fixtures import reserve_ports
-from gateway_process import start_gateway
+from gateway_process import count_requests, start_gateway
 from resp_connection import NULL_ARRAY, RespConnection
 from stock_client import wait_until
 
@@ -134,22 +132,16 @@ def test_pop_behind_a_blocked_client_reports_its_own_errors(gateway, connection,
 
 def test_idle_pops_cost_no_requests(cluster, key):
     metrics_address = f"127.0.0.1:{reserve_ports(1)}"
-
-    def count_requests():
-        with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
-            return sum(map(int, re.findall(rb"client_request_seconds_count\S* (\d+)",
-                                           response.read())))
-
     keys = [f"{key}:{index}" for index in range(8)]
     with (start_gateway(cluster, "--metrics-address", metrics_address) as gateway,
           block_clients(gateway, ["BRPOP", *keys, 0]), contextlib.ExitStack() as stack):
         workers = [stack.enter_context(RespConnection(gateway.port)) for _ in range(300)]
-        request_count = count_requests()
+        request_count = count_requests(metrics_address)
         assert request_count > 0
         for worker in workers:
             worker.send_commands(["BRPOP", *keys, 2])
         assert all(worker.read_reply() == NULL_ARRAY for worker in workers)
-        assert count_requests() - request_count < len(workers)
+        assert count_requests(metrics_address) - request_count < len(workers)
 
 
 def test_pop_that_gets_no_turn_ends_at_its_deadline(make_cluster):

@@ -2,12 +2,11 @@
 
 import re
 import signal
-import urllib.request
 
 import pytest
 
 from cluster_fixtures import reserve_ports
-from gateway_process import start_gateway
+from gateway_process import count_requests, start_gateway
 from resp_connection import Error, RespConnection
 from stock_client import open_stock_client, wait_until
 
@@ -167,15 +166,11 @@ def test_lock_conflict_is_not_indeterminate(make_cluster):
 @pytest.mark.parametrize("command", ["SET {} a", "HSET {} a b", "CAUSAL HSET {} a b",
                                      "CAUSAL HGET {} a"])
 def test_command_is_one_request(cluster, key, command):
-    def count_requests():
-        with urllib.request.urlopen(f"http://{address}/metrics") as page:
-            return sum(map(int, re.findall(rb"client_request_seconds_count\S* (\d+)", page.read())))
-
     address = f"127.0.0.1:{reserve_ports(1)}"
     with (start_gateway(cluster, "--metrics-address", address) as gateway,
           RespConnection(gateway.port) as connection):
         connection.run_command(command.format(key))
-        previous_count = count_requests()
+        previous_count = count_requests(address)
         for _ in range(20):
             connection.run_command(command.format(key))
-        assert count_requests() == previous_count + 20
+        assert count_requests(address) == previous_count + 20

@@ -21,7 +21,7 @@ connection is still true. The timers only decide when to close. Reads continue, 
 | Keep merging, and withhold the replies of a timed-out request until it is resolved | The wait has no bound during an outage, and the client's own timeout then causes a resend |
 
 **Cost.** A failed write costs its client a reconnection, and an immediate repeat on the same connection gets `ABORTED` first.
-Pipelined plain writes, which need `--at-least-once`, take a round trip each.
+Pipelined plain writes, which need `--at-least-once`, take a round trip each, except with the later option [`--merge-writes`](../../clients/gateway-merged-writes.md).
 In one run of `redis-benchmark -t set` on four overloaded cores with three nodes, one connection with pipelines of 64 fell from 17,700 to 490 writes/s,
 and 50 connections with pipelines of 16 from 54,700 to 13,900.
 
