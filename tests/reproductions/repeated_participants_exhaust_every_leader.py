@@ -26,6 +26,7 @@ from wire_support import (GET_KIND, HELLO_TYPE, REPLY_TYPE, REQUEST_TYPE, STRONG
 MEMORY_LIMIT_MIB = 512
 PARTICIPANT_COUNT = 1 if "--control" in sys.argv else 16_000_000
 SHARD_COUNT = 2
+CLUSTER_VERSION = 4
 
 
 def send_request(shard):
@@ -33,7 +34,7 @@ def send_request(shard):
     hello = (
         encode_integers(WIRE_VERSION)
         + encode_string(b"game")
-        + encode_integers(SHARD_COUNT, shard["leader"], 0, 0, 0, 0, 0, 0, 0, 1)
+        + encode_integers(SHARD_COUNT, shard["leader"], 0, 0, 0, 0, 0, 0, 0, CLUSTER_VERSION)
     )
     operation = encode_integers(GET_KIND) + encode_string(b"player:1") + encode_integers(0, 0, 0, 0)
     request = (
@@ -65,6 +66,7 @@ with FaultCluster(node_count=3, shard_count=SHARD_COUNT) as cluster:
     cluster.require_health()
     # The shard that does not hold the key answers Invalid (8). Committed is 3.
     reply_kinds = [send_request(shard) for shard in cluster.get_status()["shards"]]
+    assert None not in reply_kinds, "a node has refused the Hello or the frame"
     time.sleep(10)
     cluster.stop_nodes(1, 2, 3)
     cluster.start_nodes(1, 2, 3)
