@@ -239,6 +239,8 @@ TEST_F(LoggedMismatchScenario, ConflictDoesNotEndForReplicaThatIsAbsentFromTheAg
   suspect_->stop_process(Failure::ProcessCrash);
   followers_.back()->start_process();
   wait_until("the others agree", [&] { return !has_conflict(*leader_); });
+  run_for(100ms);
+  EXPECT_TRUE(leader_->get_state(first_shard).get_committed().get_hash_mismatch().is_set());
   EXPECT_EQ(read_value("owner"), "player:42");
   drop_scrub_requests();
   suspect_->start_process();
