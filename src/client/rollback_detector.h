@@ -27,6 +27,13 @@ inline bool contradicts_leader(const ShardInfo& info, TermLeader known_leader) {
          boot_id != known_leader.boot_id;
 }
 
+// N6: an election can fail on the copy, whose committed log then passes over logged_term.
+inline bool omits_logged_term(const ShardInfo& info, Term logged_term) {
+  return info.logged_term > logged_term && !info.recent_leaders.empty() &&
+         info.recent_leaders.front().term < logged_term &&
+         find_leader_boot_id(info.recent_leaders, logged_term) == BootId::None;
+}
+
 // N6: detects that the disks of a shard were put back to a copy from before the client's view.
 // A quorum has stored the term of that view, so otherwise some voter reports that term or a later
 // one, and the leader of that term has the view. A later term proves nothing: the client's view may

@@ -153,6 +153,7 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
   if (!context_.is_in_node &&
       (contradicts_leader(info, {route.term, route.leader_boot_id}) ||
+       omits_logged_term(info, route.logged_term) ||
        route.rollback_detector.add_report(sender.node, info, route.view, context_.get_time()))) {
     context_.rollback_error = make_rollback_error(fmt::format(
         "shard {} is in term {}, and lacks the leader or the view that it had in term {}",
@@ -162,6 +163,7 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     report_refusal(info.shard);
     return;
   }
+  route.logged_term = std::max(route.logged_term, info.logged_term);
   const bool confirms_leader =
       route.leader != nullptr && route.leader->node == info.leader && route.term == info.term;
   if (!confirms_leader) {

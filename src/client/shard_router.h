@@ -25,7 +25,8 @@ struct ShardRoute {
   std::vector<NodeLink*> voters;     // Of view. Empty while view is unset.
   std::vector<NodeLink*> placement;  // From a cluster map; only a target of lookups.
   ClientId client_floor;
-  LogIndex commit_index = 0;  // R10: the highest in the replies of term.
+  Term logged_term = Term::None;  // N6: the highest ShardInfo::logged_term.
+  LogIndex commit_index = 0;      // R10: the highest in the replies of term.
 
   std::uint32_t call_count = 0;  // Calls that need the leader. With none, there are no lookups.
   Instant progress_time;         // The leader's last reply, or when call_count left 0.

@@ -40,6 +40,7 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
     return;
   }
   const View& view = replica.get_last_view();
+  const TermLeaders& logged_leaders = replica.get_logged_leaders();
   const auto leaderless_ms = static_cast<std::uint32_t>(
       std::min<Duration::rep>(replica.get_leaderless_time().count() / 1000, UINT32_MAX));
   send_info(connection,
@@ -50,7 +51,8 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .client_floor = client_floor,
              .leaderless_ms = leaderless_ms,
              .recent_leaders = list_recent_leaders(replica),
-             .advice = get_advice(replica)},
+             .advice = get_advice(replica),
+             .logged_term = logged_leaders.empty() ? Term::None : logged_leaders.back().term},
             view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
 }
 

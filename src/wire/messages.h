@@ -177,6 +177,7 @@ struct ShardInfo {
   ClusterVersion cluster_version = min_cluster_version;  // Of the sender's map.
   TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
   std::string_view advice;     // What an operator may have to do before the shard serves, or empty.
+  Term logged_term = Term::None;  // N6: the last of recent_leaders whose entry has committed.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
@@ -185,6 +186,7 @@ struct ShardInfo {
     visit.visit_added(self.cluster_version);
     visit.visit_added(self.recent_leaders);
     visit.visit_added(self.advice);
+    visit.visit_added(self.logged_term);
   }
 };
 

@@ -53,6 +53,30 @@ TEST_F(ElectionRuleScenario, ClientReportsRollbackIfItsTermHadOtherLeader) {
             ErrorCode::InvalidArgument);
 }
 
+// N6: on a copy of the disks, the election for the client's term has failed.
+TEST_F(ElectionRuleScenario, ClientReportsRollbackIfLogOmitsItsTerm) {
+  options_.settings.leader_return_delay = 1min;
+  start_cluster();
+  const auto crash_leader = [&] {
+    SimulatedNode& leader = wait_for_leader();
+    leader.stop_process(Failure::ProcessCrash);
+    wait_for_leader();
+    run_for(1s);
+  };
+  crash_leader();
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Strong, "owner", "a")).is_ok());
+  const Term term = wait_for_leader().find_replica(first_shard)->get_term();
+  rewrite_messages<ShardInfo>([term](ShardInfo& info) {
+    return std::erase_if(info.recent_leaders,
+                         [&](const TermLeader& leader) { return leader.term == term; }) > 0;
+  });
+  crash_leader();
+
+  EXPECT_EQ(execute_request(session, make_get(Consistency::Strong, "owner")).status.code,
+            ErrorCode::InvalidArgument);
+}
+
 // N6: the client knows a view that never committed, and the next leader's replay is slow.
 TEST_F(ElectionRuleScenario, ClientReportsNoRollbackBeforeFirstViewOfLaterTerm) {
   options_.settings.leader_return_delay = 1min;
