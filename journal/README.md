@@ -116,6 +116,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [performance-0.1](measurement/performance-0.1.md): The measurements of version 0.1.0
 - [performance-0.2](measurement/performance-0.2.md): The measurements of version 0.2.0
 - [release-comparison](measurement/release-comparison.md): Version 0.3.0 against 0.2.0 on one machine
+- [cost-of-fixes](measurement/cost-of-fixes.md): What the fixes after `7050c8d` and after 0.3.3 cost the main job
 - [single-machine-limits](measurement/single-machine-limits.md): The roofline of one machine
 - [multi-machine](measurement/multi-machine.md): What separate machines showed
 - [rebuild-at-size](measurement/rebuild-at-size.md): What restarted and slowed a large rebuild, where disk space levels off, and why saves are refused
