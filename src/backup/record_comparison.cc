@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "backup/record_loader.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
 #include "wire/codec.h"
@@ -77,10 +78,12 @@ void print_renumbering(const ItemSummary& old_list, const ItemSummary& list,
 
 // Compares deadline_ms with the cluster time, from which the clock of this machine may differ.
 Result<bool> has_deadline_passed(Session& session, std::string_view key, std::int64_t deadline_ms) {
+  // ExpireAt needs a record. A field of the application could hold a collection, whose replacement
+  // would exceed max_removed_item_count.
   Request preview;
   preview.permit_reserved_keys()
       .add_operation({OperationKind::Preview, key})
-      .set_field(key, "", "")
+      .set_field(key, loader_field_prefix, "")
       .add_operation({.kind = OperationKind::ExpireAt, .key = key, .integer = deadline_ms});
   const Reply reply = execute_with_retries(session, preview.get_time_to_live(key));
   return reply.is_ok() ? Result(reply.results.back().get_integer() == 0) : reply.status;

@@ -187,6 +187,24 @@ def test_large_rollback_restores_every_kind_of_record(cluster, session, tmp_path
     cluster.run_client_command("delete-prefix", prefix)
 
 
+def test_rollback_replaces_large_collection_with_deadline(cluster, tmp_path):
+    key = "player:11:visitors"
+
+    def import_set(member_count):
+        # A gateway keeps its collections in the field with the empty name.
+        fields = {"": {"set": [str(number) for number in range(member_count)]}}
+        (tmp_path / "record").write_text(
+            json.dumps({"key": key, "fields": fields, "expires_at_ms": 10**13}))
+        cluster.run_client_command("import", tmp_path / "record")
+
+    import_set(3)
+    cluster.run_client_command("backup", tmp_path / "backup")
+    expected_records = export_records(cluster, key)
+    import_set(65537)  # One more than a request may remove.
+    cluster.run_client_command("restore", tmp_path / "backup", "--key", key)
+    assert export_records(cluster, key) == expected_records
+
+
 @pytest.mark.parametrize("prefix, record_count", [("player:4:", 0), ("{player:5}:", 0),
                                                   ("player:6:", 5000)])
 def test_deletion_leaves_no_moved_item(cluster, session, prefix, record_count):
