@@ -25,6 +25,7 @@ def test_constants_agree_in_all_languages():
     kinds = read_enumeration("operation.h", "OperationKind")
     del kinds["requireunclaimed"], kinds["storeoutcome"]  # Only the client library sends these.
     del kinds["getversion"], kinds["requireversion"], kinds["preview"]  # Only the gateway does.
+    del kinds["pushelements"]  # Likewise.
     del kinds["getkeyprefixversion"], kinds["requirekeyprefixversion"]  # Only commands do.
     assert read_enumeration("tandemkv.h", "TandemkvOperationKind") == kinds
     assert {normalize_name(kind.name): kind for kind in tandemkv.OperationKind} == kinds
