@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
 
@@ -134,6 +134,7 @@ def format_summary(report: Report) -> str:
 class LocalCluster:
     options: argparse.Namespace
     directory: Path
+    killed_nodes: set[int] = field(default_factory=set)
 
     def run_tandemkv(self, *arguments: object, accepted_statuses: Sequence[int] = (0,)) -> str:
         return run_command([self.options.bin_directory / "tandemkv", *arguments], accepted_statuses)
@@ -182,6 +183,10 @@ class LocalCluster:
 
     def send_signal(self, node_id: int, signal_number: int) -> None:
         os.kill(self.get_process_id(node_id), signal_number)
+
+    def kill_node(self, node_id: int) -> None:
+        self.send_signal(node_id, signal.SIGKILL)
+        self.killed_nodes.add(node_id)
 
 
 @contextlib.contextmanager

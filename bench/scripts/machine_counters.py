@@ -36,13 +36,22 @@ def read_thread_counters(process_ids: Iterable[int]) -> Counters:
     return counters
 
 
+def read_core_counters(cores: Iterable[int]) -> Counters:
+    """Returns idle_seconds. The rest of the time includes interrupts and kernel threads."""
+    rows = {name: values for name, *values in map(
+        str.split, Path("/proc/stat").read_text().splitlines())}
+    idle_ticks = sum(int(ticks) for core in cores for ticks in rows[f"cpu{core}"][3:5])
+    return defaultdict(float, idle_seconds=idle_ticks / TICKS_PER_SECOND)
+
+
 def read_machine_counters(directory: Path) -> Counters:
     """Returns steal_seconds, packets, and disk_bytes for the device of directory, if it has one."""
     counters: Counters = defaultdict(float)
     counters["steal_seconds"] = int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
-                     if line.startswith("Tcp:"))
-    counters["packets"] = int(values[names.index("OutSegs")])
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    for protocol, name in (("Tcp:", "OutSegs"), ("Udp:", "OutDatagrams")):
+        names, values = (line.split() for line in lines if line.startswith(protocol))
+        counters["packets"] += int(values[names.index(name)])
     device = directory.stat().st_dev
     statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     if statistics.exists():

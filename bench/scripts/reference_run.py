@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Runs the main job with all threads of all nodes confined to a few cores, and prints its costs.
+"""Measures the main job with all threads of all nodes confined to a few cores.
 
-Further arguments go to tandemkv-bench. Exits with 1 if a latency limit is missed or an operation
-fails. For a run on tmpfs, pass --temporary-directory /dev/shm.
+The run starts after the bulk load's checkpoints and a rest of the disk. Further arguments go to
+tandemkv-bench. Exits with 1 if a latency limit is missed or an operation fails.
 """
 
 import argparse
@@ -13,99 +13,91 @@ import re
 import shutil
 import statistics
 import time
-import urllib.request
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 import disk_control
 import harness
-from machine_counters import (
-    Counters, read_machine_counters, read_thread_counters, subtract_counters)
+import monitored_cluster
+from machine_counters import Counters, subtract_counters
 
-METRICS_PORT_OFFSET = 100
-LEADER_RETURN_DELAY_SECONDS = 5
 TOTAL_MEMORY_GIBIBYTES = 80
-# Below the default of tandemkv-bench, at which a generator thread saturates on a slow host.
-OPERATIONS_PER_GENERATOR_THREAD = 90_000
-# The defaults of each shape's options, and its arguments for tandemkv-bench.
+MIN_FULL_RUN_SECONDS = 180
+MIN_FULL_RUN_CHECKPOINT_COUNT = 2
+MAX_GENERATOR_DELAY_P99_US = 200
+# The defaults of each shape's options, and its arguments for tandemkv-bench. A generator thread
+# gets at most thread_rate operations per second, which keeps its delay low.
 SHAPES: dict[str, tuple[dict[str, int], list[str]]] = {
-    "reference": ({"server_cores": 12, "shards": 400, "rate": 900_000}, []),
-    "dense": ({"server_cores": 10, "shards": 40, "rate": 90_000, "threads": 8},
+    "dense": ({"server_cores": 10, "shards": 40, "rate": 90_000, "thread_rate": 10_000},
               ["--sessions=200000", "--set=client_count=2000"]),
-    "small": ({"server_cores": 10, "shards": 5, "rate": 11_250, "threads": 1},
+    "reference": ({"server_cores": 12, "shards": 400, "rate": 900_000, "thread_rate": 50_000}, []),
+    "small": ({"server_cores": 10, "shards": 5, "rate": 11_250, "thread_rate": 10_000},
               ["--sessions=25000", "--set=client_count=2000"]),
 }
+# Checkpoints at four times the default frequency let a short window include their cost.
+QUICK_SETTINGS = ["settings.checkpoint_wal_bytes=256MiB", "settings.checkpoint_interval=30s"]
 
 
-def parse_options() -> tuple[argparse.Namespace, list[str]]:
+def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     harness.add_cluster_options(parser)
     parser.add_argument("--shape", choices=SHAPES, default="reference",
                         help="sets the defaults of the other options")
+    parser.add_argument("--workload", default=harness.WORKLOAD_DIRECTORY / "peak.toml")
     parser.add_argument("--server-cores", type=int)
     parser.add_argument("--rate", type=int, help="operations per second")
-    parser.add_argument("--threads", type=int, help="of the generator")
-    parser.add_argument("--duration", type=float, default=180, help="seconds")
-    parser.add_argument("--workload", default=harness.WORKLOAD_DIRECTORY / "peak.toml")
+    parser.add_argument("--threads", type=int, help="of the generator; default: by the rate")
+    parser.add_argument("--duration", type=float, default=MIN_FULL_RUN_SECONDS,
+                        help="seconds of the run, or of each rate of a search")
+    parser.add_argument("--rest-seconds", type=float, default=25, help="after the load")
+    parser.add_argument("--tmpfs", action="store_true",
+                        help="keeps the data in /dev/shm, with --wal-delay-us 250")
+    parser.add_argument("--wal-delay-us", type=int, default=0, help="added to each WAL write")
+    parser.add_argument(
+        "--wal-stall-ms", type=int, default=0,
+        help=f"of each node's WAL, once in {monitored_cluster.WAL_STALL_PERIOD_MS} ms")
+    parser.add_argument("--kill-node", type=int, metavar="ID", help="before the run")
+    parser.add_argument("--quick", action="store_true",
+                        help="15 s with --tmpfs and frequent checkpoints, to compare costs")
+    parser.add_argument("--search-cores", type=int, nargs="+", metavar="COUNT",
+                        help="for each count, raises the rate in steps on one loaded cluster")
+    parser.add_argument("--search-rates", type=int, nargs=2, default=[6000, 30_000],
+                        metavar=("LOWEST", "HIGHEST"), help="operations per second and core")
+    parser.add_argument("--search-steps", type=int, default=8)
+    parser.add_argument("--metrics", metavar="REGEX",
+                        help="prints the growth of the nodes' matching metrics")
+    parser.add_argument("--profile", type=Path, metavar="FILE",
+                        help="receives `perf record -g` of the server cores in the window")
     parser.add_argument(
         "--control-seconds", type=float, default=0,
         help="afterwards, runs plain writers with the same bytes and syncs for this long")
-    defaults, shape_arguments = SHAPES[parser.parse_known_args()[0].shape]
+    return parser
+
+
+def parse_options() -> tuple[argparse.Namespace, list[str]]:
+    parser = create_parser()
+    modes = parser.parse_known_args()[0]
+    defaults, shape_arguments = SHAPES[modes.shape]
     parser.set_defaults(**defaults)
+    if modes.search_cores:
+        parser.set_defaults(duration=10)
+    if modes.quick:
+        parser.set_defaults(duration=15, cluster_set=QUICK_SETTINGS)
+    if modes.quick or modes.tmpfs:
+        parser.set_defaults(temporary_directory=Path("/dev/shm"), wal_delay_us=250, rest_seconds=0)
     options, benchmark_arguments = parser.parse_known_args()
-    options.threads = options.threads or math.ceil(options.rate / OPERATIONS_PER_GENERATOR_THREAD)
-    if not 0 < options.server_cores < len(os.sched_getaffinity(0)):
-        parser.error(f"--server-cores={options.server_cores} must be positive, and leave a core"
-                     " for the generator")
+    for core_count in options.search_cores or [options.server_cores]:
+        if not 0 < core_count < len(os.sched_getaffinity(0)):
+            parser.error(f"{core_count} server cores must be positive, and leave a core for the"
+                         " generator")
+    if not 0 <= options.wal_stall_ms < monitored_cluster.WAL_STALL_PERIOD_MS:
+        parser.error(f"--wal-stall-ms={options.wal_stall_ms} must be below"
+                     f" {monitored_cluster.WAL_STALL_PERIOD_MS}")
+    if options.search_steps < 2 or not 0 < options.search_rates[0] < options.search_rates[1]:
+        parser.error("a search needs at least 2 --search-steps, and ascending --search-rates")
     options.cluster_set.insert(
         0, f"settings.memory_bytes={TOTAL_MEMORY_GIBIBYTES * 1024 // options.nodes}MiB")
     return options, shape_arguments + benchmark_arguments
-
-
-@contextlib.contextmanager
-def start_monitored_cluster(options: argparse.Namespace) -> Iterator[harness.LocalCluster]:
-    """Starts a cluster whose nodes have a metrics_address, which `cluster start` does not set."""
-    with harness.start_cluster(options) as cluster:
-        cluster.run_tandemkv("cluster", "stop", "--data-directory", cluster.directory)
-        path = cluster.get_config_path()
-        text = re.sub(r"(?m)^metrics_address = .*\n", "", path.read_text())
-        path.write_text(re.sub(
-            r"""(?m)^address = ["'](.*):(\d+)["'].*$""",
-            lambda match: f'{match[0]}\nmetrics_address = '
-                          f'"{match[1]}:{int(match[2]) + METRICS_PORT_OFFSET}"', text))
-        cluster.start_nodes()
-        wait_until_leaders_settle(options)
-        yield cluster
-
-
-def read_metrics(port: int) -> dict[str, float]:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://127.0.0.1:{port}/metrics", timeout=30) as response:
-        samples = re.findall(r"(?m)^tandemkv_(\S+) (\S+)$", response.read().decode())
-    return {name: float(value) for name, value in samples}
-
-
-def wait_until_leaders_settle(options: argparse.Namespace) -> None:
-    """After a restart, the first nodes lead most shards until leader_return_delay has passed."""
-    time.sleep(LEADER_RETURN_DELAY_SECONDS)
-    first_port = options.base_port + METRICS_PORT_OFFSET
-    previous_count, election_count = -1.0, 0.0
-    while election_count != previous_count:
-        time.sleep(0.5)
-        previous_count, election_count = election_count, sum(
-            read_metrics(first_port + index)["elections_total"] for index in range(options.nodes))
-
-
-def read_counters(cluster: harness.LocalCluster) -> Counters:
-    options = cluster.options
-    counters: Counters = defaultdict(float, seconds=time.monotonic())
-    counters |= read_machine_counters(cluster.directory)
-    counters |= read_thread_counters(map(cluster.get_process_id, range(1, options.nodes + 1)))
-    for index in range(options.nodes):
-        metrics = read_metrics(options.base_port + METRICS_PORT_OFFSET + index)
-        counters[f"checkpoints/{index}"] = metrics["checkpoints_total"]
-        counters["syncs"] += metrics["wal_sync_seconds_count"]
-    return counters
 
 
 def select_counters(counters: Counters, prefix: str) -> dict[str, float]:
@@ -115,7 +107,7 @@ def select_counters(counters: Counters, prefix: str) -> dict[str, float]:
             if name.startswith(prefix)}
 
 
-def print_costs(report: harness.Report, usage: Counters) -> None:
+def print_costs(report: harness.Report, usage: Counters, core_count: int) -> None:
     seconds = usage["seconds"]
     operation_count = max(report["completed_ops_per_second"] * seconds, 1)
     for title, prefix in (("CPU", "cpu/"), ("waiting for a core", "wait/")):
@@ -123,16 +115,26 @@ def print_costs(report: harness.Report, usage: Counters) -> None:
                  for name, value in select_counters(usage, prefix).items()}
         print(f"{title}, us/op: {sum(costs.values()):.2f} =",
               ", ".join(f"{name} {cost:.2f}" for name, cost in costs.items() if cost >= 0.02))
-    print(f"disk {usage['disk_bytes'] / operation_count:.0f} B/op"
-          f" (WAL {usage['bytes/wal-commit'] / operation_count:.0f}),"
-          f" {usage['syncs'] / seconds:.0f} syncs/s, sync p99 {report['fsync_p99_us']} us;"
-          f" {usage['packets'] / operation_count:.2f} packets/op;"
-          f" checkpoints per node >= {min(select_counters(usage, 'checkpoints/').values()):.0f}")
-    print(f"steal {usage['steal_seconds'] / seconds:.2f} cores;"
-          f" generator {report['client_cpu_seconds'] / report['duration_seconds']:.1f} cores,"
-          f" delay p99 {report['generator_delay_p99_us']} us;"
+    busy_seconds = core_count * seconds - usage["idle_seconds"]
+    print(f"cores busy {busy_seconds / seconds:.2f} ({1e6 * busy_seconds / operation_count:.2f}"
+          f" us/op); {usage['packets'] / operation_count:.2f} packets/op;"
+          f" disk {usage['disk_bytes'] / operation_count:.0f} B/op,"
+          f" {usage['metric/wal_sync_seconds_count'] / seconds:.0f} syncs/s,"
+          f" p99 {report['fsync_p99_us']} us;"
+          f" checkpoints >= {count_checkpoints(usage):.0f}, backlog {usage['backlog_ratio']:.2f}")
+    print(f"{format_machine(report, usage)};"
           f" resident {report['peak_server_resident_bytes'] / 1e9:.1f} GB;"
           f" fast path {report['fast_path_ratio']:.1%}; audit {report['audit_scope']}")
+
+
+def count_checkpoints(usage: Counters) -> float:
+    return min(select_counters(usage, "checkpoints/").values())
+
+
+def format_machine(report: harness.Report, usage: Counters) -> str:
+    return (f"steal {usage['steal_seconds'] / usage['seconds']:.2f} cores;"
+            f" generator {report['client_cpu_seconds'] / report['duration_seconds']:.1f} cores,"
+            f" delay p99 {report['generator_delay_p99_us']} us")
 
 
 def print_intervals(report: harness.Report) -> None:
@@ -140,64 +142,143 @@ def print_intervals(report: harness.Report) -> None:
         intervals = sorted(((row[f"{path}_p99_us"], row["time_seconds"])
                             for row in report["timeline"]), reverse=True)
         miss_share = statistics.mean(p99_us > limit_us for p99_us, _ in intervals)
-        print(f"{path} p99 per 100 ms: median {intervals[len(intervals) // 2][0]} us,"
+        print(f"{path} p99.9 {report[f'{path}_p999_us']} us;"
+              f" p99 per 100 ms: median {intervals[len(intervals) // 2][0]} us,"
               f" {miss_share:.0%} above the limit, worst",
-              " ".join(f"{p99_us}@{seconds:.1f}s" for p99_us, seconds in intervals[:4]))
+              " ".join(f"{p99_us}@{seconds:.1f}s" for p99_us, seconds in intervals[:3]))
 
 
 def print_disk_control(options: argparse.Namespace, usage: Counters, file_bytes: int) -> None:
     seconds, wal_bytes = usage["seconds"], usage["bytes/wal-commit"]
     latencies = disk_control.measure_sync_latencies(
-        options.temporary_directory, options.nodes, usage["syncs"] / seconds, wal_bytes / seconds,
+        options.temporary_directory, options.nodes,
+        usage["metric/wal_sync_seconds_count"] / seconds, wal_bytes / seconds,
         (usage["disk_bytes"] - wal_bytes) / seconds, file_bytes, options.control_seconds)
     print("plain writers: sync p50/p99/p99.9, us:", "/".join(
         f"{1e6 * latencies[int(share * len(latencies))]:.0f}" for share in (0.5, 0.99, 0.999)))
 
 
-def run_workload(cluster: harness.LocalCluster,
-                 arguments: Sequence[str]) -> tuple[harness.Report, Counters]:
+@contextlib.contextmanager
+def start_confined_cluster(options: argparse.Namespace,
+                           core_count: int) -> Iterator[tuple[harness.LocalCluster, list[int]]]:
+    """Yields the cluster and its cores. Processes that start within the context get the others."""
+    cores = sorted(os.sched_getaffinity(0))
+    # The nodes get the last cores, and with them the interrupts of a disk with one queue.
+    server_cores, generator_cores = cores[-core_count:], cores[:-core_count]
+    with harness.restrict_cores(server_cores):
+        with monitored_cluster.start_monitored_cluster(options) as cluster:
+            with harness.restrict_cores(generator_cores):
+                yield cluster, server_cores
+
+
+def run_workload(cluster: harness.LocalCluster, server_cores: list[int], max_rate: int,
+                 seconds: float, arguments: Sequence[object]) -> tuple[harness.Report, Counters]:
     """Returns the report, and the growth of the counters during the measured window."""
     options = cluster.options
     samples = []
 
     def sample_window() -> None:
-        samples.append(read_counters(cluster))
-        time.sleep(max(samples[0]["seconds"] + options.duration - time.monotonic(), 0))
-        samples.append(read_counters(cluster))
+        samples.append(monitored_cluster.read_counters(cluster, server_cores))
+        if options.profile:
+            harness.run_command([
+                "perf", "record", "-g", "-e", "cpu-clock", "-F", 2000, "-o", options.profile,
+                "-C", ",".join(map(str, server_cores)), "sleep", max(seconds - 2, 1)])
+        time.sleep(max(samples[0]["seconds"] + seconds - time.monotonic(), 0))
+        samples.append(monitored_cluster.read_counters(cluster, server_cores))
+        samples[1]["backlog_ratio"] = max(metrics["checkpoint_backlog_ratio"]
+                                          for metrics in monitored_cluster.read_metrics(cluster))
 
     cores = sorted(os.sched_getaffinity(0))
-    report = harness.run_benchmark(
-        [*cluster.get_benchmark_command(), "--workload", options.workload, "--rate", options.rate,
-         "--duration", options.duration, "--first-core", cores[0],
-         "--threads", options.threads, *arguments],
-        {"": sample_window})
+    thread_count = options.threads or min(math.ceil(max_rate / options.thread_rate), len(cores))
+    command = [*cluster.get_benchmark_command(), "--workload", options.workload, "--run-id=main",
+               "--duration", seconds, "--first-core", cores[0], "--threads", thread_count,
+               *arguments]
+    harness.run_command([*command, "--stages=load"])
+    monitored_cluster.complete_checkpoints(cluster)
+    if options.kill_node:
+        cluster.kill_node(options.kill_node)
+    time.sleep(options.rest_seconds)
+    report = harness.run_benchmark([*command, "--stages=run,audit"], {"": sample_window})
     return report, subtract_counters(samples[1], samples[0])
 
 
+def measure_rate(options: argparse.Namespace, arguments: Sequence[str]) -> bool:
+    """Prints the costs of one run, and returns whether it held the limits."""
+    with start_confined_cluster(options, options.server_cores) as (cluster, server_cores):
+        free_bytes = shutil.disk_usage(cluster.directory).free
+        report, usage = run_workload(cluster, server_cores, options.rate, options.duration,
+                                     ["--rate", options.rate, *arguments])
+        used_bytes = free_bytes - shutil.disk_usage(cluster.directory).free
+    print(harness.format_summary(report),
+          *(f"{code}={error['count']}" for code, error in report["errors"].items()))
+    if notifications := report.get("notifications"):
+        print("notifications:", *(f"{key} {value:.0f}" for key, value in notifications.items()))
+    if commits := report["steps"].get("time_commit.1"):
+        print(f"commit p50/p99 {commits['p50_us']}/{commits['p99_us']} us")
+    print_costs(report, usage, options.server_cores)
+    print_intervals(report)
+    for name, value in select_counters(usage, "metric/").items():
+        if options.metrics and value and re.search(options.metrics, name):
+            print(f"{name} {value:g}")
+    if options.control_seconds > 0:
+        print_disk_control(options, usage, used_bytes)
+    if report["generator_delay_p99_us"] > MAX_GENERATOR_DELAY_P99_US:
+        print("warning: the generator was late; give it more --threads or cores")
+    is_held = report["failed_operation_count"] == 0 and all(
+        report[f"{path}_p99_us"] <= limit_us for path, limit_us in harness.P99_LIMITS_US.items())
+    is_full = (options.duration >= MIN_FULL_RUN_SECONDS
+               and count_checkpoints(usage) >= MIN_FULL_RUN_CHECKPOINT_COUNT)
+    print(f"{'held' if is_held else 'missed'} the limits at"
+          f" {report['completed_ops_per_second'] / options.server_cores:.0f} operations/s per core"
+          f" on {options.server_cores} cores, in a {'full' if is_full else 'short'} run"
+          f" of {options.duration:g} s")
+    return is_held
+
+
+def search_rate(options: argparse.Namespace, core_count: int, arguments: Sequence[str]) -> int:
+    """Returns the highest rate per core that held the limits, or 0.
+
+    The rates are phases of one run, since the audit needs a new load for each run.
+    """
+    lowest, highest = options.search_rates
+    factors = [(highest / lowest) ** (index / (options.search_steps - 1))
+               for index in range(options.search_steps)]
+    phases = ", ".join(f'{{ name = "{lowest * factor:.0f}", weight = 1,'
+                       f" rate_factors = {{ players = {factor} }} }}" for factor in factors)
+    with start_confined_cluster(options, core_count) as (cluster, server_cores):
+        report, usage = run_workload(
+            cluster, server_cores, highest * core_count, options.duration * len(factors),
+            ["--rate", lowest * core_count, f"--set=phases=[{phases}]", *arguments])
+    best_rate = 0
+    descriptions = []
+    for rate, groups in report["phases"].items():
+        paths = {path: groups["players"][path] for path in harness.P99_LIMITS_US}
+        is_held = all(row["failed_count"] == 0 and row["p99_us"] <= harness.P99_LIMITS_US[path]
+                      for path, row in paths.items())
+        best_rate = int(rate) if is_held else best_rate
+        descriptions.append(f"{rate}{'' if is_held else '!'} " + "/".join(
+            f"{row['p99_us'] / 1000:.2f}" for row in paths.values()))
+    print(f"{core_count} cores: {', '.join(descriptions)}; {format_machine(report, usage)}",
+          flush=True)
+    return best_rate
+
+
 def main() -> int:
-    options, benchmark_arguments = parse_options()
-    cores = sorted(os.sched_getaffinity(0))
-    # The nodes get the last cores, and with them the interrupts of a disk with one queue.
-    server_cores, generator_cores = cores[-options.server_cores:], cores[:-options.server_cores]
-    with harness.restrict_cores(server_cores):
-        with start_monitored_cluster(options) as cluster, harness.restrict_cores(generator_cores):
-            free_bytes = shutil.disk_usage(cluster.directory).free
-            report, usage = run_workload(cluster, benchmark_arguments)
-            used_bytes = free_bytes - shutil.disk_usage(cluster.directory).free
-        print(f"{options.nodes} nodes on {options.server_cores} cores for {options.duration:g} s,"
-              f" {used_bytes / 1e9:.1f} GB of files")
-        print(harness.format_summary(report),
-              *(f"{code}={error['count']}" for code, error in report["errors"].items()))
-        if notifications := report.get("notifications"):
-            print("notifications:", *(f"{key} {value:.0f}" for key, value in notifications.items()))
-        if commits := report["steps"].get("time_commit.1"):
-            print(f"commit p50/p99 {commits['p50_us']}/{commits['p99_us']} us")
-        print_costs(report, usage)
-        print_intervals(report)
-        if options.control_seconds > 0:
-            print_disk_control(options, usage, used_bytes)
-    return int(report["failed_operation_count"] > 0 or any(
-        report[f"{path}_p99_us"] > limit_us for path, limit_us in harness.P99_LIMITS_US.items()))
+    options, arguments = parse_options()
+    print(f"{options.shape}, {Path(options.workload).name}, {options.nodes} nodes"
+          + (", TLS" if options.tls else "")
+          + (f", data in {options.temporary_directory}" if options.temporary_directory else "")
+          + (f", {options.wal_delay_us} us added per WAL write" if options.wal_delay_us else "")
+          + (f", WAL stalls of {options.wal_stall_ms} ms" if options.wal_stall_ms else ""),
+          flush=True)
+    if not options.search_cores:
+        return int(not measure_rate(options, arguments))
+    print("rate per core (! if missed) and causal/strong p99 in ms")
+    rate, core_count = max((search_rate(options, core_count, arguments), core_count)
+                           for core_count in options.search_cores)
+    print(f"best: {rate} operations/s per core; confirm with --server-cores {core_count}"
+          f" --rate {rate * core_count}" if rate else "no rate held the limits")
+    return int(rate == 0)
 
 
 if __name__ == "__main__":
