@@ -26,6 +26,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [request-counters](protocol/request-counters.md): Limits on the epochs and ids in a request
 - [fences](protocol/fences.md): Stopping the indeterminate writes of other gateways and of interrupted commands
 - [cluster-time](protocol/cluster-time.md): Deadlines that no single clock can move
+- [fast-deadlines](protocol/fast-deadlines.md): Idempotency keys and causal requests on deadlines in one round trip
 - [old-disks](protocol/old-disks.md): A quorum that tolerates any minority of old disks
 - [recovery-after-power-loss](protocol/recovery-after-power-loss.md): Snapshots, catch-up from the WAL and replay after a power loss
 

@@ -6,6 +6,7 @@
 #include "common/check.h"
 #include "common/json_bytes.h"
 #include "wire/collection_arguments.h"
+#include "wire/key_deadline.h"
 
 namespace tandemkv {
 
@@ -29,6 +30,9 @@ std::string FormattedRecord::format_line() const {
   line += is_object ? "}" : "]]";
   if (deadline_ms) {
     line += fmt::format(R"(,"expires_at_ms":{})", *deadline_ms);
+  }
+  if (time_to_live_ms) {
+    line += fmt::format(R"(,"time_to_live_ms":{})", *time_to_live_ms);
   }
   line += "}\n";
   return line;
@@ -58,7 +62,8 @@ Status RecordFormatter::add_operation(const Operation& operation) {
     const double score = decode_score(operation.value);
     items += std::isinf(score) ? fmt::format(R"(,"{}"])", score) : fmt::format(",{}]", score);
   } else if (operation.kind == OperationKind::ExpireAt) {
-    record_.deadline_ms = operation.integer;
+    record_.time_to_live_ms = find_unassigned_time_to_live(operation.key, operation.integer);
+    record_.deadline_ms = record_.time_to_live_ms ? std::nullopt : std::optional(operation.integer);
   } else if (operation.kind == OperationKind::DeleteField) {
     record_ = {};  // It has only a deadline, which no line can hold.
   } else {

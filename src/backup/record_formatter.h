@@ -15,6 +15,7 @@ struct FormattedRecord {
   std::string key;
   std::vector<std::pair<std::string, std::string>> fields;  // Each name, and its value as JSON.
   std::optional<std::int64_t> deadline_ms;
+  std::optional<std::int64_t> time_to_live_ms;  // X8: in place of an unassigned deadline.
 
   // Ends with a line feed.
   [[nodiscard]] std::string format_line() const;

@@ -8,6 +8,7 @@
 #include "common/keys.h"
 #include "runtime/random_seed.h"
 #include "wire/idempotency_record.h"
+#include "wire/key_deadline.h"
 #include "wire/operations.h"
 
 namespace tandemkv {
@@ -53,7 +54,8 @@ std::vector<Request> split_request(const Request& request) {
 
 // Returns the operations that load the record of an idempotency key. They keep a later deadline,
 // with its outcome: the key has been used again since it was saved.
-std::vector<Operation> make_outcome_operations(std::vector<Operation> record) {
+std::vector<Operation> make_outcome_operations(std::vector<Operation> record,
+                                               std::int64_t cut_time_ms) {
   const std::string_view key = record[0].key;
   // No request writes such a record, so it replaces no key that is in use.
   if (record.back().kind != ExpireAt ||
@@ -67,7 +69,17 @@ std::vector<Operation> make_outcome_operations(std::vector<Operation> record) {
     record.insert(record.begin(), condition);
     return record;
   }
-  const std::int64_t deadline_ms = record.back().integer;
+  std::int64_t deadline_ms = record.back().integer;
+  // X8. The cut time is unconfirmed, so it only tells the same use of the key from a later one.
+  // The record is loaded with its unassigned deadline.
+  if (const auto time_to_live_ms = find_unassigned_time_to_live(key, deadline_ms)) {
+    constexpr std::int64_t max_assignment_delay_ms = 1000;
+    const Operation& estimate = record[record.size() - 2];  // An export has no cut time, but this.
+    deadline_ms = make_assigned_deadline(
+        max_assignment_delay_ms, estimate.kind == ExpireAt
+                                     ? estimate.integer
+                                     : make_assigned_deadline(cut_time_ms, *time_to_live_ms));
+  }
   std::vector<Operation> operations = make_claim_operations(key, replaced_marker, deadline_ms);
   operations.push_back({.kind = RequireExpiryAtMost,
                         .key = key,
@@ -169,7 +181,8 @@ void RecordLoader::finish_record(bool has_more_operations) {
     batch.request.set_field(record_key_, loader_field_, "");
     ++batch.operation_count;
   } else if (is_idempotency_record(record_key_)) {
-    append_operations(make_outcome_operations(batch.request.get_operations()));
+    append_operations(
+        make_outcome_operations(batch.request.get_operations(), cut_time_ms_.value_or(0)));
     return;
   } else if (cut_time_ms_) {
     if (std::vector<Operation> operations = batch.request.get_operations();

@@ -14,6 +14,7 @@
 #include "common/keys.h"
 #include "wire/collection_arguments.h"
 #include "wire/idempotency_record.h"
+#include "wire/key_deadline.h"
 
 namespace tandemkv {
 namespace {
@@ -231,7 +232,7 @@ Request parse_object(element record) {
   if (!record.is_object()) {
     reject_value(record, "the record", "one JSON object per line");
   }
-  check_members(record, {"key", "fields", "expires_at_ms"}, 2);
+  check_members(record, {"key", "fields", "expires_at_ms", "time_to_live_ms"}, 2);
   const std::string key = parse_bytes(record["key"], "key", max_key_bytes);
   if (key.empty() || is_internal_record(key)) {
     throw SchemaError("key {} is empty or has a reserved prefix", quote_bytes(key));
@@ -244,6 +245,16 @@ Request parse_object(element record) {
     const std::int64_t deadline_ms = parse_number(
         record["expires_at_ms"], "expires_at_ms, a Unix time in ms,", min_deadline_ms, INT64_MAX);
     request.add_operation({.kind = OperationKind::ExpireAt, .key = key, .integer = deadline_ms});
+  }
+  if (has_member(record, "time_to_live_ms")) {
+    if (!is_idempotency_record(key)) {
+      throw SchemaError("only an idempotency key can have time_to_live_ms");
+    }
+    const std::int64_t time_to_live_ms =
+        parse_number(record["time_to_live_ms"], "time_to_live_ms", 1, INT64_MAX);
+    request.add_operation({.kind = OperationKind::ExpireAt,
+                           .key = key,
+                           .integer = make_unassigned_deadline(time_to_live_ms)});
   }
   if (holds_idempotency_key(key)) {
     check_idempotency_record(key, request);

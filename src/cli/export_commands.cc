@@ -9,6 +9,7 @@
 #include "backup/tool_requests.h"
 #include "cli/transfer_support.h"
 #include "common/keys.h"
+#include "wire/key_deadline.h"
 #include "wire/key_scan.h"
 
 namespace tandemkv {
@@ -28,7 +29,7 @@ Status export_records(RecordSource& source, std::int64_t time_ms, bool is_time_p
                       const ExportOptions& options, OutputFile& output) {
   std::mutex mutex;
   std::uint64_t record_count = 0;
-  const auto write_record = [&](const FormattedRecord& record) {
+  const auto write_record = [&](FormattedRecord record) {
     if (record.deadline_ms.value_or(INT64_MAX) <= time_ms ||
         !is_scanned_key(record.key, options.key_prefix)) {
       return Status();
@@ -44,6 +45,9 @@ Status export_records(RecordSource& source, std::int64_t time_ms, bool is_time_p
                         "the nodes cannot tell whether key {} has expired; `tandemkv status` lists "
                         "the problems of their clocks",
                         quote_bytes(record.key));
+    }
+    if (record.time_to_live_ms && is_time_precise) {
+      record.deadline_ms = make_assigned_deadline(time_ms, *record.time_to_live_ms);
     }
     const std::string line = record.format_line();
     const std::scoped_lock lock(mutex);

@@ -4,6 +4,7 @@
 
 #include "common/instrumentation.h"
 #include "common/keys.h"
+#include "wire/key_deadline.h"
 #include "wire/operations.h"
 
 namespace tandemkv {
@@ -49,7 +50,7 @@ bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientR
     return false;
   }
   for (const Operation& operation : operations_) {
-    if (get_traits(operation.kind).has_flag(OperationTraits::UsesTime)) {
+    if (needs_cluster_time(operation, context_.has_cluster_version(4))) {
       return false;  // X5
     }
     const auto hint = hint_deadlines_.find(hash_cell(operation));

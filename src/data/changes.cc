@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "data/collection_cells.h"
+#include "wire/key_deadline.h"
 
 namespace tandemkv {
 namespace {
@@ -66,7 +67,11 @@ class EffectDescriber {
       add_field(effect.cell_name.substr(1), effect.value);
       item_effects_.clear();
     } else if (effect.cell_name == deadline_cell_name) {
-      add_deadline(parse_deadline(effect.value).value_or(0));
+      // X8: the assignment of an idempotency key's deadline is a change of its own.
+      if (const std::optional<std::int64_t> deadline_ms = parse_deadline(effect.value);
+          !find_unassigned_time_to_live(effect.key, deadline_ms)) {
+        add_deadline(deadline_ms.value_or(0));
+      }
     } else if (effect.cell_name == replacement_cell_name) {  // See delete_record.
       changes_ = {{ChangeKind::DeleteRecord}};
       awaits_deletion_deadline_ = true;

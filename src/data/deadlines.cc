@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "data/fields.h"
+#include "wire/key_deadline.h"
 
 namespace tandemkv {
 
@@ -11,7 +12,11 @@ std::optional<std::int64_t> read_deadline(OperationContext& context) {
   std::string_view value;
   CHECK_INVARIANT(context.workspace.read_cell(*context.record, deadline_cell_name, value),
                   "the deadline of key {} is not loaded", quote_bytes(context.operation->key));
-  return parse_deadline(value);
+  const std::optional<std::int64_t> deadline_ms = parse_deadline(value);
+  const std::optional<std::int64_t> time_to_live_ms =
+      find_unassigned_time_to_live(context.operation->key, deadline_ms);
+  context.totals.depends_on_time |= time_to_live_ms.has_value();
+  return time_to_live_ms ? make_assigned_deadline(context.time_ms, *time_to_live_ms) : deadline_ms;
 }
 
 std::optional<std::int64_t> read_time_to_live(OperationContext& context) {
@@ -36,6 +41,10 @@ void write_deadline(OperationContext& context, std::int64_t deadline_ms) {
 }
 
 void write_time_to_live(OperationContext& context) {
+  if (!needs_cluster_time(*context.operation, context.defers_key_deadlines)) {
+    write_deadline(context, make_unassigned_deadline(context.operation->integer));
+    return;
+  }
   context.totals.has_set_time_to_live = true;
   // Conditions take INT64_MAX for the absence of a deadline.
   write_deadline(context, context.time_ms + std::min(context.operation->integer,

@@ -6,7 +6,8 @@
 
 namespace tandemkv {
 
-// These two return ms, or nothing if the record has no deadline.
+// These two return ms, or nothing if the record has no deadline. An unassigned one (X8) counts
+// from the present.
 std::optional<std::int64_t> read_deadline(OperationContext& context);
 std::optional<std::int64_t> read_time_to_live(OperationContext& context);
 

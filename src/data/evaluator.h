@@ -19,6 +19,7 @@ struct EvaluationInput {
   // See OperationContext.
   std::int64_t time_ms = 0;
   bool is_replay = false;
+  bool defers_key_deadlines = false;
 };
 
 // The views are valid until the evaluator's next request.

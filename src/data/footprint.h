@@ -19,9 +19,8 @@ inline bool covers_key_prefix(const Operation& operation) {
   return operation.kind == OperationKind::RequireKeyPrefixVersion;
 }
 
-// True if an operation sets, reads or tests a time to live, and so needs the present time.
+// Counts the operations that set, read or test a time to live.
 std::ptrdiff_t count_times_to_live(Operations operations);
-inline bool has_time_to_live(Operations operations) { return count_times_to_live(operations) > 0; }
 
 // True if one list writes a cell that the other reads or writes.
 bool has_conflict(Operations left, Operations right);

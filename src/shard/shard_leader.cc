@@ -193,11 +193,11 @@ std::size_t ShardLeader::run_slice(std::size_t max_work) {
                     [this] { run_ready_waiters(); });
 }
 
-bool ShardLeader::is_expiry_due() const {
+bool ShardLeader::may_change_deadlines() const {
   // D1: no rebuild will follow, and the reads that succeed are right.
   const bool is_unreadable_sole_replica =
       raft_.get_condition() == CellCondition::Unreadable && environment_.replica_count == 1;
-  return expiry_scanner_.is_due() && leader_.is_serving() && !leader_.is_paused() &&
+  return leader_.is_serving() && !leader_.is_paused() &&
          (!is_damaged(raft_.get_condition()) || is_unreadable_sole_replica) &&
          !executor_.get_hash_mismatch().is_set() && get_unreplayed_count() == 0;
 }
@@ -280,6 +280,9 @@ void ShardLeader::run_timers() {
     if (get_unreplayed_count() > 0 && must_repeat_election()) [[unlikely]] {
       leader_.begin_resignation();
     }
+  }
+  if (may_change_deadlines()) {
+    deadline_assigner_.assign_deadlines();
   }
   if (is_expiry_due()) {
     environment_.work_scheduler.schedule_slice(raft_.get_shard());

@@ -7,6 +7,7 @@
 #include "shard/request/request_rules.h"
 #include "shard/snapshot/snapshot_transfers.h"
 #include "shard/time/expiry_scanner.h"
+#include "shard/time/key_deadline_assigner.h"
 
 namespace tandemkv {
 
@@ -77,7 +78,10 @@ class ShardLeader {
   [[nodiscard]] bool must_repeat_election() const;
   void log_unlogged_mismatch();
   void run_timed_attempt(Attempt& attempt);
-  [[nodiscard]] bool is_expiry_due() const;
+  [[nodiscard]] bool may_change_deadlines() const;
+  [[nodiscard]] bool is_expiry_due() const {
+    return expiry_scanner_.is_due() && may_change_deadlines();
+  }
   Waiter* pop_ready_waiter();
   void resume_waiter(Waiter& waiter);
 
@@ -94,6 +98,7 @@ class ShardLeader {
   RequestRules rules_;
   Maintenance maintenance_;
   ExpiryScanner expiry_scanner_;
+  KeyDeadlineAssigner deadline_assigner_{environment_, executor_, gate_};
   KeyScanner key_scanner_;
   SnapshotTransfers snapshot_transfers_;
   Replay replay_;

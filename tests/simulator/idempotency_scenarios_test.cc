@@ -189,7 +189,7 @@ TEST_F(IdempotencyScenario, ReportsNoFalseConditionWhileKeyIsUnreachable) {
             ErrorCode::Unavailable);
 }
 
-TEST_F(IdempotencyScenario, SendsKeyOnlyToLeader) {
+TEST_F(IdempotencyScenario, SendsKeyToWitnesses) {
   const auto count_client_requests = [&](const Request& request) {
     const TestSession session = open_unrecorded_session();
     const auto count = count_messages<ClientRequest>([=](const Envelope& envelope, const auto&) {
@@ -197,16 +197,16 @@ TEST_F(IdempotencyScenario, SendsKeyOnlyToLeader) {
     });
     const Reply reply = execute_request(session, request);
     EXPECT_TRUE(reply.is_ok());
-    EXPECT_EQ(reply.used_fast_path, request.get_idempotency_keys().empty());
+    EXPECT_TRUE(reply.used_fast_path);
     run_for(1s);
     return *count;
   };
   Request payment = Request().increment_field(get_key(), "coins", 1);
   EXPECT_EQ(count_client_requests(payment), 5);
   EXPECT_EQ(count_client_requests(payment.set_idempotency_key(make_idempotency_key(first_shard))),
-            1);
+            5);
   EXPECT_EQ(count_client_requests(payment.set_idempotency_key(make_idempotency_key(key_shard))),
-            10);
+            14);
 }
 
 TEST_F(IdempotencyScenario, CollectsResultOfAnySizeAfterClientCrash) {

@@ -6,6 +6,7 @@
 #include "data/footprint.h"
 #include "raft/wal_records.h"
 #include "shard/request/transaction_parts.h"
+#include "wire/key_deadline.h"
 #include "wire/request_checksum.h"
 
 namespace tandemkv {
@@ -106,7 +107,7 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }
-  if (has_time_to_live(operations)) {
+  if (needs_cluster_time(operations, environment_.has_cluster_version(4))) {
     return SlowReason::Time;
   }
   const WitnessRecord* record = records_.find_item(request.id);

@@ -40,6 +40,7 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
 void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
                                  LogIndex index) {
   latest_.apply_entry(entry, index);
+  unassigned_keys_.add_entry(entry);
   client_table_.set_byte_count(latest_.get_client_bytes());
   versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index,
                         entry.kind == EntryKind::ExpireRecord);

@@ -12,6 +12,8 @@
 #include "shard/integrity/cell_integrity.h"
 #include "shard/locks/lock_intents.h"
 #include "shard/state/shard_state.h"
+#include "shard/time/unassigned_keys.h"
+#include "wire/key_deadline.h"
 
 namespace tandemkv {
 
@@ -48,6 +50,7 @@ class Executor {
   [[nodiscard]] const PendingVersions& get_versions() const { return versions_; }
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   [[nodiscard]] CellCache& get_cache() const { return cache_; }
+  UnassignedKeys& get_unassigned_keys() { return unassigned_keys_; }
   LockIntents& get_lock_intents() { return lock_intents_; }
   // T4 has failed to resolve the locks up to index within a lock_timeout. Those of
   // deferred_transactions are not overdue, since their deciders have answered (T10).
@@ -70,7 +73,10 @@ class Executor {
   void load_cells(const std::vector<CellLoad>& loads, LoadCallback callback,
                   const RecordCallback& handle_record = nullptr);
 
-  void begin_evaluation(Evaluator& evaluator, const EvaluationInput& input) const {
+  void begin_evaluation(Evaluator& evaluator, EvaluationInput input) const {
+    // X8: a witness has recorded a key only if it knew version 4, which this node may not yet.
+    input.defers_key_deadlines =
+        environment_.has_cluster_version(4) || (input.is_replay && input.time_ms == INT64_MAX);
     evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells);
   }
   // Increases when a record with is_watched changes. A commit does not change the latest state.
@@ -99,11 +105,21 @@ class Executor {
   // Call after the committed entries have been applied, and before the log is trimmed.
   void release_entries();
 
-  // Precondition: the record's deadline cell is loaded.
+  // An unassigned deadline counts as none. Precondition: the record's deadline cell is loaded.
   [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
                                                          ReadPoint point = {}) const {
-    const Cell* const cell = record.find_deadline();
-    return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
+    const std::optional<std::int64_t> deadline = read_deadline_cell(record, point);
+    return find_unassigned_time_to_live(record.get_key(), deadline) ? std::nullopt : deadline;
+  }
+  // X8: returns nothing unless the record's deadline is unassigned. The precondition is the same.
+  [[nodiscard]] std::optional<std::int64_t> find_key_time_to_live(const Record& record) const {
+    return find_unassigned_time_to_live(record.get_key(), read_deadline_cell(record, {}));
+  }
+  // Queues the record if its deadline is unassigned, which an earlier leader may have left.
+  void queue_unassigned_key(const Record& record) {
+    if (find_key_time_to_live(record)) {
+      unassigned_keys_.add_key(record.get_key());
+    }
   }
   // True if one of records has a deadline at or before time_ms.
   [[nodiscard]] bool follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const;
@@ -122,6 +138,11 @@ class Executor {
     std::size_t unpaid_work = 0;
   };
 
+  [[nodiscard]] std::optional<std::int64_t> read_deadline_cell(const Record& record,
+                                                               ReadPoint point) const {
+    const Cell* const cell = record.find_deadline();
+    return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
+  }
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
   std::string_view encode_detail(const auto& detail);
 
@@ -142,6 +163,7 @@ class Executor {
   std::set<TransactionId> deferred_transactions_;
   LockIntents lock_intents_;
   std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
+  UnassignedKeys unassigned_keys_{environment_.cluster_clock};
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 

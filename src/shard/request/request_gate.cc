@@ -44,6 +44,12 @@ bool has_changed_key_prefix(const PendingVersions& versions, Operations operatio
   });
 }
 
+bool reads_deadline(Operations operations) {
+  return std::ranges::any_of(operations, [](const Operation& operation) {
+    return get_traits(operation.kind).footprint == OperationTraits::Footprint::Deadline;
+  });
+}
+
 constexpr std::uint32_t max_short_timeout_ms = 2000;  // G4: twice a shortened lease.
 
 // G4, T7: the holder of a lease may need a record that such a part's transaction has locked.
@@ -509,7 +515,8 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     environment_.work_scheduler.charge_activity(Activity::Expiry, -2 * deadline_count);
   }
   attempt.time = environment_.cluster_clock.get_bounds();
-  attempt.depends_on_time = deadline_count > 0;
+  attempt.depends_on_time =
+      needs_cluster_time(attempt.operations, environment_.has_cluster_version(4));
   if (attempt.depends_on_time && !attempt.time.is_precise) {
     await_time(attempt, 0);
     return false;
@@ -526,6 +533,9 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     }
     const std::optional<std::int64_t> deadline = executor_.get_deadline(*record);
     if (!deadline) {
+      executor_.queue_unassigned_key(*record);
+      attempt.depends_on_time |=
+          executor_.find_key_time_to_live(*record) && reads_deadline(attempt.operations);
       continue;
     }
     attempt.depends_on_time = true;

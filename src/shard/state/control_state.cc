@@ -110,6 +110,7 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       has_extensions_ = true;
       break;
     case EntryKind::ExpireRecord:
+    case EntryKind::AssignDeadlines:
     case EntryKind::Marker:
     case EntryKind::TermLeader:
       break;

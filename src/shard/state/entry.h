@@ -36,6 +36,7 @@ enum class EntryKind : std::uint8_t {
   TermLeader = 22,         // TermLeader. Needs cluster version 4.
   HashMismatch = 24,       // HashMismatch, which replaces the previous one (D4).
   UnreplayedRequest = 25,  // UnreplayedRequest. The later entry with its id releases it (D7).
+  AssignDeadlines = 26,    // Empty (X8). Needs cluster version 4.
 };
 
 // X4: an earlier entry has begun the record's removal.

@@ -75,6 +75,7 @@ bool ExpiryScanner::has_due_check() const {
 }
 
 void ExpiryScanner::finish_check(const Record& record) {
+  executor_.queue_unassigned_key(record);
   if (!check_times_.contains(record.get_key())) {
     return;
   }
@@ -146,8 +147,10 @@ void ExpiryScanner::collect_expired_keys(const ScanResult& result) {
   for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end(); ++record_count) {
     StorePair pair;
     decoder(pair);
-    if (parse_deadline(pair.value) <= earliest_ms) {
-      expired_keys_.emplace_back(pair.key.substr(generation_prefix_bytes + 1));
+    const std::string_view key = pair.key.substr(generation_prefix_bytes + 1);
+    if (const std::optional<std::int64_t> deadline = parse_deadline(pair.value);
+        deadline <= earliest_ms || find_unassigned_time_to_live(key, deadline)) {
+      expired_keys_.emplace_back(key);
     }
   }
   next_scan_key_ = result.next_key;

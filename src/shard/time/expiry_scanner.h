@@ -14,6 +14,7 @@ namespace tandemkv {
 
 // Deletes expired records in the background. A request expires a record itself, so this only frees
 // space. It cycles through the store's expiry index, the faster the more of that has expired.
+// It also finds the unassigned deadlines that a failover has left (X8).
 class ExpiryScanner {
  public:
   // One pass through the index. It deletes each record whose deadline an entry up to stored_index
