@@ -25,6 +25,7 @@ ClusterConfig make_config(const ClusterOptions& options) {
   for (std::uint32_t id = 1; id <= founder_count + options.spare_node_count; ++id) {
     config.nodes.push_back({.id = NodeId{id},
                             .address = fmt::format("node{}:1", id),
+                            .zone = fmt::format("zone{}", id % options.zone_count),
                             .is_founder = id <= founder_count});
   }
   return config;

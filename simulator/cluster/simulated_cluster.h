@@ -22,6 +22,7 @@ struct ClusterOptions {
   std::uint32_t shard_count = 1;
   std::uint32_t extra_founder_count = 0;  // Founders beyond replica_count.
   std::uint32_t spare_node_count = 0;     // Nodes with no initial replica. They have the last ids.
+  std::uint32_t zone_count = 1;           // The zone of a node is its id modulo this.
   // If true, the nodes keep the cluster map in the metadata shard and replace silent nodes.
   // Otherwise the map changes only by set_placement.
   bool has_admin_service = false;

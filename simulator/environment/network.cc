@@ -113,6 +113,13 @@ std::size_t Host::measure_client_output() {
   return byte_count;
 }
 
+std::size_t Host::count_client_connections() const {
+  return std::ranges::count_if(network_.sockets_, [this](const Network::Socket& socket) {
+    return socket.host == this && socket.handler != nullptr && socket.handler == listener_ &&
+           !socket.is_replication_link;
+  });
+}
+
 void Host::start_listening(TransportHandler& listener) {
   listener_ = &listener;
   has_power_ = true;

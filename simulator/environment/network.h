@@ -55,6 +55,8 @@ class Host final : public Transport {
   bool admit_client(ConnectionId connection) override;
   // Returns the bytes that the clients of this host have not received yet.
   std::size_t measure_client_output();
+  // Counts the open inbound connections that are no links between nodes.
+  [[nodiscard]] std::size_t count_client_connections() const;
 
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
   void start_listening(TransportHandler& listener);

@@ -54,17 +54,26 @@ void NodeLinks::replace_transport(Transport& transport) {
   std::vector<NodeLink*> connected_links;
   for (const auto& link : links_) {
     if (link->connection != ConnectionId::None) {
-      transport_->close_connection(std::exchange(link->connection, ConnectionId::None));
-      link->is_ready = false;
-      link->unanswered_time = link->lookup_time = Instant::max();
+      disconnect_link(*link);
       connected_links.push_back(link.get());
     }
   }
-  links_by_connection_.clear();
   transport_ = &transport;
   for (NodeLink* const link : connected_links) {
     listener_.handle_link_failure(*link);
   }
+}
+
+void NodeLinks::close_idle_link(NodeLink& link) {
+  disconnect_link(link);
+  listener_.handle_link_failure(link);
+}
+
+void NodeLinks::disconnect_link(NodeLink& link) {
+  links_by_connection_.erase(link.connection);
+  transport_->close_connection(std::exchange(link.connection, ConnectionId::None));
+  link.is_ready = false;
+  link.unanswered_time = link.lookup_time = Instant::max();
 }
 
 NodeLink& NodeLinks::pick_random_link() { return *links_[context_.random() % links_.size()]; }

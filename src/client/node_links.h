@@ -70,6 +70,9 @@ class NodeLinks final : private TransportHandler {
   void replace_transport(Transport& transport);
   // Precondition: a node was added.
   NodeLink& pick_random_link();
+  [[nodiscard]] const std::vector<std::unique_ptr<NodeLink>>& get_links() const { return links_; }
+  // Closes the connection of link, which counts as no failure of its node.
+  void close_idle_link(NodeLink& link);
 
   // Returns whether link has a connection, after opening one unless its backoff forbids that.
   // A new connection begins with a ShardLookup for shard, whose answer makes it ready.
@@ -101,6 +104,7 @@ class NodeLinks final : private TransportHandler {
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 
+  void disconnect_link(NodeLink& link);
   void expect_answer(NodeLink& link);
   void check_silence(NodeLink& link);
   void close_link(NodeLink& link, const Status& reason, bool is_refused);

@@ -1,5 +1,6 @@
 #include "client/shard_router.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -22,6 +23,9 @@ constexpr Duration min_lookup_interval = milliseconds(20);
 constexpr Duration max_lookup_interval = milliseconds(250);
 // H8. It bounds the delay if the watched replica fails silently together with the leader.
 constexpr Duration watched_lookup_interval = milliseconds(1000);
+// H9. The fallback node may have an outdated cluster map, so another one follows it.
+constexpr Duration fallback_duration = milliseconds(5000);
+constexpr Duration idle_link_timeout = milliseconds(5000);
 
 bool has_connected_leader(const ShardRoute& route) {
   return route.leader != nullptr && route.leader->connection != ConnectionId::None &&
@@ -60,6 +64,7 @@ ShardRouter::ShardRouter(ClientContext& context, NodeLinks& links, RouteListener
     }
     routes_[index].lookup_timer.callback = [this, index] { check_route(ShardId{index}); };
   }
+  idle_timer_.callback = [this] { close_idle_links(); };
 }
 
 std::optional<Duration> ShardRouter::get_cluster_time() const {
@@ -141,6 +146,7 @@ void ShardRouter::add_call(ShardId shard) {
   if (route.call_count++ != 0) {
     return;
   }
+  route.is_used = true;
   route.progress_time = context_.get_time();
   if (!route.has_ready_leader()) {
     context_.timers.schedule_now(route.lookup_timer);
@@ -151,6 +157,7 @@ void ShardRouter::add_call(ShardId shard) {
 
 void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
+  schedule_idle_check();  // This is the first answer on each connection, and it changes routes.
   if (!context_.is_in_node &&
       (contradicts_leader(info, {route.term, route.leader_boot_id}) ||
        omits_logged_term(info, route.logged_term) ||
@@ -331,7 +338,7 @@ bool ShardRouter::send_next_lookup(ShardId shard) {
   ShardRoute& route = routes_[to_integer(shard)];
   auto targets = list_replicas(route);
   if (!has_connected_leader(route)) {
-    targets.push_back(&links_.pick_random_link());
+    targets.push_back(&choose_other_node(targets));
   }
   const Instant overdue_time = context_.get_time() - min_lookup_interval;
   for (std::size_t count = 0; count < targets.size(); ++count) {
@@ -341,6 +348,61 @@ bool ShardRouter::send_next_lookup(ShardId shard) {
     }
   }
   return false;
+}
+
+// H9. A new random node for each lookup would connect every client to every node in an outage.
+// Each client draws its own, so no node gets the lookups of all.
+NodeLink& ShardRouter::choose_other_node(std::span<NodeLink* const> replicas) {
+  NodeLink& link = links_.pick_random_link();
+  if (link.is_ready) {
+    return link;
+  }
+  const Instant now = context_.get_time();
+  if (fallback_link_ == nullptr || now >= fallback_end_time_ ||
+      fallback_link_->failure_count != 0 || fallback_link_->is_silent(now) ||
+      std::ranges::count(replicas, fallback_link_) != 0) {
+    fallback_link_ = &link;
+    fallback_end_time_ = now + fallback_duration;
+  }
+  return *fallback_link_;
+}
+
+void ShardRouter::schedule_idle_check() {
+  if (!idle_timer_.is_linked()) {
+    context_.timers.schedule_at(idle_timer_,
+                                context_.get_time() + context_.add_jitter(idle_link_timeout));
+  }
+}
+
+// H9. An application keeps the replicas of the shards that it has used, since a strong write needs
+// them all without a handshake. A node only polls the metadata shard, and resolves transactions.
+void ShardRouter::close_idle_links() {
+  absl::flat_hash_set<const NodeLink*> kept_links;
+  absl::flat_hash_set<const NodeLink*> busy_links;
+  for (const ShardRoute& route : routes_) {
+    const bool is_kept = route.is_used && !context_.is_in_node;
+    if (is_kept) {
+      kept_links.insert(route.voters.begin(), route.voters.end());
+    }
+    if (is_kept || (route.is_used && &route == &routes_.back())) {
+      kept_links.insert(route.leader);
+    }
+    if (route.call_count != 0) {
+      busy_links.insert(route.leader);
+    }
+  }
+  for (const auto& link : links_.get_links()) {
+    if (!link->is_ready || kept_links.contains(link.get())) {
+      continue;
+    }
+    if (busy_links.contains(link.get()) || link->unanswered_time != Instant::max() ||
+        context_.get_time() < link->frame_time + idle_link_timeout) {
+      schedule_idle_check();
+    } else {
+      COVER_BRANCH("H9_idle_link_closed");
+      links_.close_idle_link(*link);
+    }
+  }
 }
 
 bool ShardRouter::send_lookup(ShardId shard, NodeLink& target) {

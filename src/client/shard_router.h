@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,7 +30,8 @@ struct ShardRoute {
   LogIndex commit_index = 0;      // R10: the highest in the replies of term.
 
   std::uint32_t call_count = 0;  // Calls that need the leader. With none, there are no lookups.
-  Instant progress_time;         // The leader's last reply, or when call_count left 0.
+  bool is_used = false;   // It has had a call. A node also describes shards without being asked.
+  Instant progress_time;  // The leader's last reply, or when call_count left 0.
   Instant next_lookup_time;
   NodeLink* lookup_target = nullptr;  // Of the unanswered lookup, if there is one.
   // H8: the replica that will announce a change of the leader until next_lookup_time.
@@ -93,7 +95,10 @@ class ShardRouter {
   void end_watch(ShardRoute& route);
   void check_route(ShardId shard);
   bool send_next_lookup(ShardId shard);
+  NodeLink& choose_other_node(std::span<NodeLink* const> replicas);
   bool send_lookup(ShardId shard, NodeLink& target);
+  void schedule_idle_check();
+  void close_idle_links();
   void report_refusal(ShardId shard);
   void report_outage(ShardId shard);
   void report_silence(ShardId shard);
@@ -102,6 +107,10 @@ class ShardRouter {
   NodeLinks& links_;
   RouteListener& listener_;
   std::vector<ShardRoute> routes_;
+  // H9: the only node outside a shard to which lookups open a connection, and until when.
+  NodeLink* fallback_link_ = nullptr;
+  Instant fallback_end_time_;
+  QueuedTimer idle_timer_;
   ReachabilityReporter reachability_reporter_{context_, links_};
   std::optional<Duration> cluster_time_offset_;  // From the monotonic clock.
 };

@@ -1,0 +1,99 @@
+// H9, V14: costs of the control plane that must not grow with the number of nodes.
+
+#include <map>
+#include <set>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+class ManyNodesScenario : public ScenarioTest {
+ protected:
+  static constexpr std::uint32_t founder_count = 30;
+
+  ManyNodesScenario() {
+    options_.extra_founder_count = founder_count - options_.replica_count;
+    options_.shard_count = 6;
+    options_.zone_count = 5;
+    options_.has_admin_service = true;
+  }
+
+  std::vector<NodeId> get_members(ShardId shard) {
+    return cluster_->get_map().placement[to_integer(shard)];
+  }
+
+  void stop_majority(ShardId shard) {
+    for (std::size_t index = 0; index < 3; ++index) {
+      cluster_->get_node(get_members(shard)[index]).stop_process(Failure::ProcessCrash);
+    }
+  }
+
+  std::size_t count_client_connections() {
+    std::size_t count = 0;
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      count += node.get_host().count_client_connections();
+    }
+    return count;
+  }
+
+  // Counts the connections that clients and the nodes' own clients open to nodes outside shard.
+  std::shared_ptr<const int> count_outside_connections(ShardId shard) {
+    return count_messages<Hello>(
+        [members = get_members(shard)](const Envelope&, const Hello& hello) {
+          return hello.sender == NodeId::None && std::ranges::count(members, hello.target) == 0;
+        });
+  }
+};
+
+TEST_F(ManyNodesScenario, MetadataOutageOpensFewConnectionsAndLeavesNone) {
+  start_cluster();
+  const ShardId metadata_shard = cluster_->get_config().get_metadata_shard();
+  const auto outside_count = count_outside_connections(metadata_shard);
+
+  stop_majority(metadata_shard);
+  run_for(10s);
+  EXPECT_LE(*outside_count, 4 * founder_count);
+  cluster_->end_faults();
+
+  wait_until("each node has only its connection to the metadata leader", [&] {
+    run_for(1s);
+    return count_client_connections() == founder_count;
+  });
+}
+
+TEST_F(ManyNodesScenario, ClientsSpreadFewLookupsOutsideUnavailableShardAndKeepItsReplicas) {
+  constexpr int client_count = 30;
+  options_.has_admin_service = false;
+  start_cluster();
+  std::vector<TestSession> sessions;
+  for (int index = 0; index < client_count; ++index) {
+    SimulatedClient& client = cluster_->create_client({});
+    sessions.push_back({&client, client.open_session()});
+    ASSERT_TRUE(execute_request(sessions.back(), make_set(Consistency::Strong, "a", "1")).is_ok());
+  }
+  const auto outside_count = count_outside_connections(first_shard);
+
+  stop_majority(first_shard);
+  for (const TestSession& session : sessions) {
+    submit_request(session, make_get(Consistency::Strong, "a").set_timeout(20s));
+  }
+  run_for(4s);
+  EXPECT_LE(*outside_count, client_count);
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (std::ranges::count(get_members(first_shard), node.get_id()) == 0) {
+      EXPECT_LE(node.get_host().count_client_connections(), client_count / 4);
+    }
+  }
+  cluster_->end_faults();
+  run_for(3s);
+  for (const TestSession& session : sessions) {
+    ASSERT_TRUE(execute_request(session, make_set(Consistency::Strong, "a", "2")).is_ok());
+  }
+  run_for(15s);
+
+  EXPECT_EQ(count_client_connections(), client_count * options_.replica_count);
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
