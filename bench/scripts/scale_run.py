@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Runs scale.toml on many machines, with one shard per server. See docs/scale.md.
+"""Runs the main job on many machines. See docs/scale.md.
 
 Start the step run on every machine at once. Each does the part of its role, and waits for the
 others through records in the cluster. The step serve restarts a server that has lost power.
 """
 
 import argparse
+import itertools
 import json
 import lzma
 import subprocess
@@ -14,8 +15,9 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
+from machine_sampler import MachineSampler
+
 WORKLOAD_DIRECTORY = Path(__file__).resolve().parent.parent / "workloads"
-WORKLOAD = tomllib.loads((WORKLOAD_DIRECTORY / "scale.toml").read_text())
 FULL_SHARD_COUNT = 400
 SESSIONS_PER_SHARD = 5000
 WARMUP_SECONDS = 10
@@ -24,6 +26,10 @@ MAX_PROBE_COUNT = 20
 POLL_INTERVAL_SECONDS = 2
 WAIT_TIMEOUT_SECONDS = 600
 ROLES = ("server", "generator", "observer")
+
+
+def read_workload(name: str) -> dict:
+    return tomllib.loads((WORKLOAD_DIRECTORY / f"{name}.toml").read_text())
 
 
 @dataclass
@@ -47,8 +53,11 @@ class ScaleRun:
         peers = [machine for machine in machines if machine.role == self.machine.role]
         self.role_index = peers.index(self.machine)
         self.role_count = len(peers)
+        self.shard_count = options.shards or len(self.servers) * options.nodes_per_server
+        self.phases = read_workload(options.workload)["phases"]
         options.data_directory.mkdir(parents=True, exist_ok=True)
         options.output_directory.mkdir(parents=True, exist_ok=True)
+        self.sampler = MachineSampler(options.output_directory / "machine.jsonl")
         self.config_path = options.data_directory / "cluster.toml"
         if not self.config_path.exists():
             self.write_config()
@@ -69,8 +78,16 @@ class ScaleRun:
         hosts_path.write_text("".join(f"{server.host} {server.zone}\n" for server in self.servers))
         subprocess.run(
             [self.options.bin_directory / "tandemkv", "configure", "--hosts", hosts_path,
-             "--output", self.config_path, f"--shards={len(self.servers)}", "--trusted-network"],
+             "--output", self.config_path, f"--shards={self.shard_count}",
+             f"--nodes-per-host={self.options.nodes_per_server}",
+             *self.get_credentials_options("--credentials-directory", "", "--trusted-network")],
             check=True, stdout=subprocess.DEVNULL)
+        self.config_path.write_text(self.config_path.read_text().replace(
+            "[settings]", "\n".join(["[settings]", *self.options.setting])))
+
+    def get_credentials_options(self, name: str, role: str, *default: str) -> list[str]:
+        directory = self.options.credentials_directory
+        return [name, str(directory.resolve() / role)] if directory else list(default)
 
     def start_benchmark(self, name: str, workload: str, *arguments: object) -> subprocess.Popen:
         return self.start_program(
@@ -79,24 +96,26 @@ class ScaleRun:
             "--worker-index", self.role_index, *arguments)
 
     def start_main_job(self, name: str, *arguments: object) -> subprocess.Popen:
-        shard_count = len(self.servers)
-        scale = shard_count / FULL_SHARD_COUNT
-        groups = tomllib.loads((WORKLOAD_DIRECTORY / "deployment.toml").read_text())["groups"]
+        scale = self.shard_count / FULL_SHARD_COUNT
+        groups = read_workload("deployment")["groups"]
         settings = {f"groups.{group}.rate": groups[group]["rate"] * scale for group in groups} | {
             "groups.top_channel.rate":
-                max(WORKLOAD["groups"]["top_channel"]["rate"] * (1 - scale), 1),
-            "groups.players.session_count": SESSIONS_PER_SHARD * shard_count,
-            "player.account_count": self.options.accounts_per_shard * shard_count,
+                max(read_workload("scale")["groups"]["top_channel"]["rate"] * (1 - scale), 1),
+            "groups.players.session_count": SESSIONS_PER_SHARD * self.shard_count,
+            "player.account_count": self.options.accounts_per_shard * self.shard_count,
         }
         overrides = [f"--set={key}={value}" for key, value in settings.items()]
-        return self.start_benchmark(name, "scale", "--threads=1", "--spin-us=0", *overrides,
+        return self.start_benchmark(name, self.options.workload, "--spin-us=0", *overrides,
                                     *arguments, *self.benchmark_options)
 
     def start_server(self) -> int:
         self.start_program("echo", "tandemkv-echo", "serve", f"{self.machine.host}:7000")
-        self.start_program(
-            "server", "tandemkv", "server", "--config", self.config_path, "--node-id",
-            self.role_index + 1, "--data-directory", self.options.data_directory / "node")
+        node_count = self.options.nodes_per_server
+        for index in range(node_count):
+            self.sampler.processes.append(self.start_program(
+                f"server-{index}", "tandemkv", "server", "--config", self.config_path,
+                "--node-id", self.role_index * node_count + index + 1,
+                "--data-directory", self.options.data_directory / f"node-{index}"))
         return 0
 
     def add_cluster_id(self) -> None:
@@ -104,8 +123,10 @@ class ScaleRun:
         if (self.machine.role, self.role_index) != ("server", 0):
             # Exit code 2 means that a cluster has answered. Unlike the command, this asks one node.
             self.wait_for_output(2, "get", "accounts:loaded", "absent",
-                                 "--config", f"{self.servers[0].host}:7400")
+                                 "--config", f"{self.servers[0].host}:7400",
+                                 *self.get_credentials_options("--credentials", "client"))
         self.run_command("create", "cluster", "create", "--wait-seconds", WAIT_TIMEOUT_SECONDS)
+        self.sampler.record_event("joined")
 
     def wait_for_output(self, exit_code: int, *arguments: object) -> str:
         deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
@@ -126,18 +147,31 @@ class ScaleRun:
         """Returns the Unix time of the warm-up's start, on which the generators agree."""
         return int(self.wait_for_field(f"{self.options.run_id}:start", "unix_ms")) / 1000
 
+    def wait_for_phase_times(self) -> list[float]:
+        """Returns the Unix time of each phase's start, and of the last one's end."""
+        times = list(itertools.accumulate((phase["weight"] for phase in self.phases),
+                                          initial=self.wait_for_start_time() + WARMUP_SECONDS))
+        self.sampler.record_event(
+            "schedule", phases=[phase["name"] for phase in self.phases], times=times)
+        return times
+
     def run_server(self) -> int:
         self.start_server()
         self.add_cluster_id()
-        return self.start_main_job(
-            "load", "--stages=load", "--run-id=accounts", "--worker-count", self.role_count).wait()
+        exit_code = self.start_main_job("load", "--stages=load", "--run-id=accounts", "--threads=1",
+                                        "--worker-count", self.role_count).wait()
+        self.sampler.record_event("loaded")
+        if exit_code == 0:
+            wait_until(self.wait_for_phase_times()[-1] + POLL_INTERVAL_SECONDS)
+        return exit_code
 
     def probe_network(self) -> None:
         if self.role_index < MAX_PROBE_COUNT:
-            wait_until(self.wait_for_start_time() + WARMUP_SECONDS / 2)
             addresses = [f"{server.host}:7000" for server in self.servers]
-            self.start_program("probe", "tandemkv-echo", "probe", *addresses, "--rate=50",
-                               "--duration", WORKLOAD["phases"][0]["weight"]).wait()
+            for phase, start_time in zip(self.phases, self.wait_for_phase_times()):
+                wait_until(start_time)
+                self.start_program(f"probe-{phase['name']}", "tandemkv-echo", "probe", *addresses,
+                                   "--rate=50", "--duration", phase["weight"] - 2)
 
     def generate_load(self) -> int:
         self.add_cluster_id()
@@ -145,22 +179,23 @@ class ScaleRun:
         history_path = self.options.data_directory / "history.jsonl"
         benchmark = self.start_main_job(
             "run", "--stages", "load", "run", "audit", "--run-id", self.options.run_id,
+            "--threads", self.options.generator_threads,
             "--worker-count", self.role_count, "--history", history_path,
             "--history-shards", self.options.history_shard, "--history-clock-error-ms=100")
+        self.sampler.processes.append(benchmark)
         self.probe_network()
         exit_code = benchmark.wait()
+        self.sampler.record_event("audited")
         compress_history(history_path, self.options.output_directory / "history.jsonl.xz")
         return exit_code
 
     def run_events(self) -> int:
         """Adds the lag and the auction. The first observer also records the status and report."""
         self.add_cluster_id()
-        phase_time = self.wait_for_start_time() + WARMUP_SECONDS
-        status_times = {}
+        names = [phase["name"] for phase in self.phases] + ["end"]
+        phase_times = dict(zip(names, self.wait_for_phase_times()))
         processes = []
-        for phase in WORKLOAD["phases"]:
-            name = phase["name"]
-            status_times[name] = phase_time
+        for name, phase_time in phase_times.items():
             print(f"phase {name} starts at Unix time {phase_time:.1f}", flush=True)
             if name in ("replication_lag", "hot_auction"):
                 processes.append(self.start_benchmark(
@@ -168,18 +203,19 @@ class ScaleRun:
                     "--worker-count", self.role_count, "--start-time", phase_time,
                     "--duration", EVENT_SECONDS, "--set=groups.players.rate=100",
                     "--set=groups.players.session_count=1000"))
-            phase_time += phase["weight"]
         if self.role_index == 0:
-            for name, status_time in (status_times | {"end": phase_time}).items():
+            for name, status_time in phase_times.items():
                 wait_until(status_time)
                 self.run_command(f"status-before-{name}", "status", "--json")
             processes.append(self.start_main_job(
                 "report", "--stages=report", "--run-id", self.options.run_id,
                 "--worker-count", self.generator_count))
-        return max(abs(process.wait()) for process in processes)
+        return max((abs(process.wait()) for process in processes), default=0)
 
     def run_role(self) -> int:
         actions = (self.run_server, self.generate_load, self.run_events)
+        self.sampler.record_event("started", host=self.machine.host, role=self.machine.role)
+        self.sampler.start_sampling()
         return actions[ROLES.index(self.machine.role)]()
 
 
@@ -208,6 +244,13 @@ def main() -> int:
     parser.add_argument("--bin-directory", type=Path, default=Path("build/bin"))
     parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--workload", choices=("scale", "scale_limits"), default="scale")
+    parser.add_argument("--nodes-per-server", type=int, default=1)
+    parser.add_argument("--shards", type=int, help="default: one per node")
+    parser.add_argument("--generator-threads", type=int, default=1)
+    parser.add_argument("--credentials-directory", type=Path,
+                        help="output of tandemkv credentials create, to use TLS")
+    parser.add_argument("--setting", action="append", default=[], metavar="KEY=TOML_VALUE")
     parser.add_argument("--accounts-per-shard", type=int, default=25_000)
     parser.add_argument("--history-shard", type=int, default=1)
     parser.add_argument("--run-id", default="scale")
