@@ -50,6 +50,9 @@ class ScaleRun:
         self.machine = machines[options.index]
         self.servers = [machine for machine in machines if machine.role == "server"]
         self.generator_count = sum(machine.role == "generator" for machine in machines)
+        if self.generator_count < 2:
+            raise SystemExit(f"{options.machines} has {self.generator_count} generators; a single "
+                             "one publishes no start time, so at least 2 are required")
         peers = [machine for machine in machines if machine.role == self.machine.role]
         self.role_index = peers.index(self.machine)
         self.role_count = len(peers)

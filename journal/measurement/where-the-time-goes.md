@@ -1,8 +1,46 @@
 # Where the time goes
 
+`bench/scripts/scale_run.py --workload scale_limits` offers the deployment's workload, with keys and deadlines, at a quarter, half and all of its rate. `scale_report.py` prints the tables from each machine's counters.
+The machines are [VMs whose network is a tunnel](../../docs/scale.md#hardware) with one thread on the same cores. TLS is off. Each table is of one run.
+
 ## Questions for separate machines
 
 One machine cannot offer the full load of 900,000 operations/s from 5,000 clients to 400 shards, and has no network.
 
 1. At that load, do the machines compute, send, write or wait, and which are last?
-2. To size that run: does a machine of 8 cores carry four times the packets of one with 2? Nine machines answer this.
+2. To size that run: does a machine of 8 cores carry four times the packets of one with 2? **No:** its tunnel takes 85% of a core at 40,000 sent packets/s, and half of the machine stays idle.
+
+## Before the speed work: `b1efcafe`
+
+400 shards, 2 million sessions, 5,000 clients and 2.4 million accounts (72 GB, not the deployment's 3 TB), on 100 servers of 5 cores with two nodes each, and 64 generators of 4 cores.
+**The run was cut off as the full rate began,** by a timeout that I had sized from a rehearsal whose load took 29 s. So it has no latencies of requests and no audit. Start such runs in the background, without a timeout.
+
+| Step | Limit | Seconds until 50%; 90%; all machines ended it | Why the last were last |
+|---|---|---|---|
+| Create the cluster | Under 1 s | 2.1; 2.2; 2.8 | They poll every 2 s |
+| Load the accounts | 43 s: 3.6 GB per server at the 84 MB/s of one connection | 155; 158; 169 | Waiting for others. The one server that I inspected was nearly idle after 70 s. Every loader writes to every shard, and three servers lost 43 to 48% of their time to their hosts |
+
+| Mean of the machines, % of their cores | Own code | Own system calls | Tunnel and kernel | Stolen | Idle with disk I/O | Idle | Sent packets/s; per operation | Highest stolen share of the three busiest |
+|---|---|---|---|---|---|---|---|---|
+| Servers, load, up to the 90% | 2 | 3 | 14 | 7 | 2 | 72 | 7,700 | 48 |
+| Servers, 225,000 operations/s | 4 | 8 | 34 | 8 | 7 | 40 | 44,000; **20** | 55 |
+| Servers, 450,000 | 6 | 9 | 39 | 7 | 6 | 33 | 44,700; 10 | 50 |
+| Generators, 225,000 | 5 | 5 | 22 | 10 | 0 | 58 | 14,500; 4.1 | 52 |
+| Generators, 450,000 | 14 | 12 | 33 | 10 | 0 | 31 | 38,900; 5.5 | 33 |
+
+The limit is about 1.3 packets per operation from the servers: one reply, and four witnesses' replies to 5% of the requests, plus batches between nodes. The median echo probe took 9.9 ms at 225,000 operations/s, against 2 ms when idle.
+
+The same build with a sixteenth of the shards, sessions and rate, but all 5,000 clients and the hottest shard's full rate, on 5 servers of 8 cores:
+
+| Operations/s | Causal p50; p99, ms | Strong | The limit: an echo probe | Servers' packets per operation | Failed |
+|---|---|---|---|---|---|
+| 16,000 | 3.6; 14 | 10; 26 | 3.4; 10 | 6.8 | 0 |
+| 32,000 | 6.0; timeouts | 17; timeouts | 3.8; 8.6 | 5.2 | 126,110, while one generator lost half of its time to its host. Its echo probe timed out too |
+| 65,000 | 6.5; 26 | 21; 75 | 5.8; 19 | 3.1 | 578, in the 12 s after that |
+
+## What follows
+
+- **The machines send; they hardly compute.** Our own code takes a tenth of the servers' busy time. So fewer packets come before fewer instructions.
+- **Packets between nodes grow with the cluster:** 20 per operation on 200 nodes, which already fills the tunnel, as the equal count at twice the rate shows. The suspect is the round of heartbeats to about 26 peers that each key and deadline starts.
+- **A strong write takes three round trips,** for the same reason.
+- The tail is set by machines that lose time to their hosts. 69 times a node gave up its leaderships for that reason.
