@@ -51,8 +51,12 @@ DiskCondition DiskBudget::get_condition() const {
 }
 
 std::uint64_t DiskBudget::get_reserve_file_bytes(std::uint64_t wal_bytes) const {
+  return get_max_reserve_file_bytes(std::min(wal_bytes, get_spare_bytes() / 2));
+}
+
+std::uint64_t DiskBudget::get_max_reserve_file_bytes(std::uint64_t wal_bytes) const {
   return std::clamp<std::uint64_t>(own_bytes / 20, 4 * mebibyte, 4096 * mebibyte) +
-         std::min({wal_bytes, get_spare_bytes() / 2, std::uint64_t{1024 * mebibyte}});
+         std::min<std::uint64_t>(wal_bytes, 1024 * mebibyte);
 }
 
 std::uint64_t DiskBudget::get_max_wal_bytes() const {

@@ -57,6 +57,8 @@ struct DiskBudget {
   [[nodiscard]] bool is_critical() const { return free_bytes < 3 * get_unit_bytes(); }
 
   // Enough for a compaction, and for the checkpoint of wal_bytes, which precedes any deletion.
+  [[nodiscard]] std::uint64_t get_max_reserve_file_bytes(std::uint64_t wal_bytes) const;
+  // The part of that which leaves enough space for the node's other writes.
   [[nodiscard]] std::uint64_t get_reserve_file_bytes(std::uint64_t wal_bytes) const;
   // Caps checkpoint_wal_bytes and the pending entries.
   [[nodiscard]] std::uint64_t get_max_wal_bytes() const;

@@ -175,10 +175,35 @@ DiskBudget DiskSpace::measure_budget() {
   budget.own_bytes = own_bytes_;
   budget.other_bytes = used_bytes - std::min(used_bytes, own_bytes_ + reserve_bytes_);
   target_reserve_bytes_ = budget.get_reserve_file_bytes(wal_bytes_);
-  resize_reserve(available_bytes);
+  max_reserve_bytes_ = budget.get_max_reserve_file_bytes(wal_bytes_);
+  resize_reserve(refill_reserve(available_bytes));
   budget.is_exhausted = is_exhausted_;
   const std::lock_guard budget_lock(budget_mutex_);
   return budget_ = budget;
+}
+
+void DiskSpace::reserve_freed_space() {
+  if (get_budget().get_spare_bytes() == 0) {
+    const std::lock_guard lock(file_mutex_);
+    refill_reserve(get_space(directory_).available);
+  }
+}
+
+// A retained WAL lowers the target below what the checkpoint needs. The node deletes that WAL when
+// the disk fills, and this keeps its space. A write that has just released a step can still use it.
+std::uint64_t DiskSpace::refill_reserve(std::uint64_t available_bytes) {
+  constexpr std::uint64_t unreserved_bytes = 2 * release_step_bytes;
+  if (!is_exhausted_ || reserve_bytes_ >= max_reserve_bytes_ ||
+      available_bytes < unreserved_bytes + release_step_bytes) {
+    return available_bytes;
+  }
+  const std::uint64_t byte_count =
+      std::min(max_reserve_bytes_ - reserve_bytes_, available_bytes - unreserved_bytes);
+  if (!extend_reserve(reserve_file_.get_number(), reserve_bytes_, reserve_bytes_ + byte_count)) {
+    return available_bytes;
+  }
+  reserve_bytes_ += byte_count;
+  return available_bytes - byte_count;
 }
 
 void DiskSpace::resize_reserve(std::uint64_t available_bytes) {

@@ -30,11 +30,16 @@ class DiskSpace {
   DiskBudget measure_budget();
   // Call after ENOSPC. Frees a part of the reserve file, or returns false if priority allows none.
   bool release_reserve(SpacePriority priority);
+  // Call after deleting a file, so that a program that fills the disk cannot take its space.
+  // Blocks.
+  void reserve_freed_space();
 
  private:
   void run_measurements(const std::stop_token& stop);
-  // Precondition of these two: file_mutex_ is locked.
+  // Precondition of these three: file_mutex_ is locked.
   void resize_reserve(std::uint64_t available_bytes);
+  // Returns the bytes that remain available.
+  std::uint64_t refill_reserve(std::uint64_t available_bytes);
   void record_exhaustion();
 
   const std::filesystem::path directory_;
@@ -45,6 +50,7 @@ class DiskSpace {
   FileDescriptor reserve_file_;
   std::uint64_t reserve_bytes_ = 0;
   std::uint64_t target_reserve_bytes_ = 0;
+  std::uint64_t max_reserve_bytes_ = 0;
   std::uint64_t own_bytes_ = 0;
   std::uint64_t wal_bytes_ = 0;
   std::int64_t file_count_ = 0;

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import os
 import pathlib
 import random
 import shutil
@@ -396,3 +397,22 @@ def test_nodes_start_and_delete_after_another_program_fills_all_disks(tmp_path):
         wait_until(lambda: cluster.get_status()["is_healthy"])
         wait_until(lambda: write_records(cluster, "third", 1))
         check_records(cluster, keys[:500])
+
+
+def test_reserve_takes_space_of_retained_wal_before_another_program(tmp_path):
+    def count_bytes(name):
+        command = ["du", "--summarize", "--bytes", cluster.get_disk(1) / name]
+        return int(subprocess.run(command, capture_output=True).stdout.split()[0])
+
+    with run_small_cluster(tmp_path, [DISK_BYTES] * 3) as cluster:
+        keys = write_records(cluster, "first", 800)
+        wait_until(lambda: count_bytes("store") > 600 * VALUE_BYTES)
+        cluster.signal_nodes(signal.SIGKILL)
+        wal_bytes = count_bytes("wal")
+        os.truncate(cluster.get_disk(1) / "reserve", 2 * MEBIBYTE)
+        cluster.fill_disk(1)
+        cluster.start_nodes()
+        wait_until(lambda: count_bytes("wal") < wal_bytes - 8 * MEBIBYTE)
+
+        wait_until(lambda: cluster.fill_disk(1) or count_bytes("reserve") >= 4 * MEBIBYTE, 20)
+        check_records(cluster, keys)

@@ -1,8 +1,8 @@
 # A checkpoint stays blocked beside a program that fills the disk
 
-**Open.** An outage; no run showed a loss or a wrong answer.
+An outage; no run showed a loss or a wrong answer.
 
-`test_nodes_start_and_delete_after_another_program_fills_all_disks` failed once in CI. One node logged that its checkpoint's writes hang, and did not recover within 60 s, although it deleted its copies of all eight shards to make room for snapshots.
+`test_nodes_start_and_delete_after_another_program_fills_all_disks` failed in two of five runs of the whole suite. One node logged that its checkpoint's writes hang, and did not recover within 60 s, although it deleted its copies of all eight shards to make room for snapshots.
 
 | Runs at once on 32 cores, both builds together | `3fa47af` | `4f644686` |
 |---|---|---|
@@ -11,6 +11,17 @@
 
 Every failed run has that log line. In three of the newer build's four, two or three nodes had it, and the deletions themselves failed. The release has the bug at a similar rate, so the changes to the reserve file and the store are not its evident cause.
 
-**Suspected cause, not confirmed.** The test's filler takes free space every 10 ms. The node releases its reserve in steps and then writes, so the filler can take a step first. Once the reserve is gone, the checkpoint's batch waits for ever, and the store's deletions queue behind it.
+**A wrong guess.** I suspected that the filler takes each step of the reserve between its release and the node's write. But with a filler that never pauses, 24 of 24 runs passed.
 
-**Ideas.** Write into the reserve's own blocks, by renaming preallocated files, so that no space becomes free in between. Let the deletion of a whole shard pass a blocked batch. A filler without a pause should make the test deterministic.
+**Cause,** from the log of a failed run. The blocked node had a reserve of 17 MB, and the two others 30 and 33 MB. The reserve's part for the checkpoint is at most half of the spare space, and a burst had left that space in retained WAL segments.
+On the full disk the node deleted 37 MiB of them, which was more than its checkpoint needed. But the reserve grew only after a second without ENOSPC, so the filler got that space. A failed batch's files went the same way.
+
+| Option | Verdict |
+|---|---|
+| A larger reserve, up to all free space but two units | The node's own bursts would meet ENOSPC and count as a full disk |
+| Rename preallocated files into tables and segments | Closes the race of the wrong guess, and not this cause |
+| While the disk is exhausted, move all space that becomes free into the reserve, up to the whole WAL's size, directly after each deletion | Chosen |
+
+`test_reserve_takes_space_of_retained_wal_before_another_program` failed 8 of 8 runs before that change, and none of 16 after it.
+
+A checkpoint that is larger than the reserve and the retained WAL together still waits until the other program's files are removed.

@@ -85,6 +85,9 @@ class PosixDirectory final : public StoreDirectory {
 
   std::error_code remove_file(const std::string& name) override {
     const std::error_code error = get_error(unlinkat(lock_.get_number(), name.c_str(), 0));
+    if (disk_space_ != nullptr) {
+      disk_space_->reserve_freed_space();
+    }
     return error == std::errc::no_such_file_or_directory ? std::error_code() : error;
   }
 

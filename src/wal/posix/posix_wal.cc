@@ -280,9 +280,14 @@ class PosixWalDisk final : public WalDisk {
   }
 
   void remove_segment(SegmentNumber segment) override {
-    const SegmentFile file(get_path(segment), O_WRONLY);
-    remove_name(get_path(segment));
-    file.truncate_gradually();
+    {
+      const SegmentFile file(get_path(segment), O_WRONLY);
+      remove_name(get_path(segment));
+      file.truncate_gradually();
+    }
+    if (disk_space_ != nullptr) {
+      disk_space_->reserve_freed_space();
+    }
   }
 
   void sync_directory() override {
