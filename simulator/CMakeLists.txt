@@ -35,3 +35,6 @@ target_link_libraries(tandemkv-simulator PRIVATE tandemkv_simulator CLI11::CLI11
 
 add_executable(tandemkv-latency-model latency_model_main.cc)
 target_link_libraries(tandemkv-latency-model PRIVATE tandemkv_simulator CLI11::CLI11)
+
+add_executable(tandemkv-contention-model contention_model_main.cc)
+target_link_libraries(tandemkv-contention-model PRIVATE tandemkv_simulator CLI11::CLI11)
