@@ -100,7 +100,9 @@ void RequestBuilder::add_operation(const OperationSpec& operation, BoundOperatio
       return append_operation({GetPrefix, key_, item_prefix});
     case OperationType::GetTail:
     case OperationType::Increment:
-      return append_operation({operation.type == OperationType::GetTail ? GetListTail : Increment,
+      return append_operation({operation.type == OperationType::GetTail ? GetListTail
+                               : operation.is_addition                  ? AddToField
+                                                                        : Increment,
                                key_,
                                workload_.get_field(operation).name,
                                {},

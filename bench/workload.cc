@@ -227,6 +227,7 @@ class WorkloadParser {
         return declare_named_field(FieldRole::List, 0);
       case OperationType::Increment:
         operation.amount = table.get_integer("amount", -max_count, max_count, 1);
+        operation.is_addition = table.get_boolean("addition");
         return declare_named_field(FieldRole::Counter, 0);
       case OperationType::Expire:
         operation.amount = table.get_integer("ttl_ms", 1, max_count);

@@ -76,6 +76,7 @@ struct OperationSpec {
   // The list capacity, tail length, increment, time to live in ms, price or bid spread.
   std::int64_t amount = 0;
   bool uses_escrow = false;
+  bool is_addition = false;  // An increment that uses add_to_field.
 };
 
 // One request, which is one operation in the reported rates. Without operations it is a flush.

@@ -268,6 +268,8 @@ class AccessExtractor {
       delete_record(record);
     } else if (operation.kind == Increment) {
       run_increment(cell, operation.integer, result);
+    } else if (operation.kind == AddToField) {
+      run_increment(cell, operation.integer, /*result=*/nullptr);
     } else if (operation.kind == Append) {
       run_append(cell, operation, result);
     } else if (operation.kind == TrimList) {

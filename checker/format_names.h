@@ -14,10 +14,11 @@ namespace tandemkv::checker {
 template <typename Enumeration, std::size_t size>
 using NameTable = std::array<std::pair<Enumeration, std::string_view>, size>;
 
-inline constexpr NameTable<OperationKind, 27> operation_names{{
+inline constexpr NameTable<OperationKind, 28> operation_names{{
     {OperationKind::Set, "set"},
     {OperationKind::Get, "get"},
     {OperationKind::Increment, "increment"},
+    {OperationKind::AddToField, "add_to_field"},
     {OperationKind::Append, "append"},
     {OperationKind::RequireExists, "require_exists"},
     {OperationKind::RequireAbsent, "require_absent"},

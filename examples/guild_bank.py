@@ -19,6 +19,7 @@ def transfer_coins(session: Session, transfer_id: str, guild: str, player: str, 
             .require_member(guild_key, "members", player)
             .require_at_least(payer_key, "coins", abs(coins))
             .push_back(f"{{{guild_key}}}:ledger", "lines", f"{player} {coins:+}", LEDGER_CAPACITY)
+            .add_to_field("treasury", "banked_coins", coins)
             .increment_field(player_key, "coins", -coins)
             .increment_field(guild_key, "coins", coins))
     except ConditionFailedError as error:

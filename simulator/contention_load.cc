@@ -16,7 +16,7 @@ Duration ContentionReport::get_latency(ErrorCode code, double quantile) const {
 }
 
 std::vector<std::string> ContentionLoad::list_workloads() {
-  return {"pay_one", "pay_two", "pay_guilds", "drop", "auction", "trade"};
+  return {"pay_one", "pay_two", "add_two", "pay_guilds", "drop", "auction", "trade"};
 }
 
 ContentionLoad::ContentionLoad(SimulatedCluster& cluster, ContentionOptions options)
@@ -77,6 +77,8 @@ Request ContentionLoad::make_request(const Player& player) {
     request.set_decider(bank);
   } else if (workload == "trade") {
     request.increment_field(fmt::format("player:{}", draw_rank(options_.player_count)), "coins", 1);
+  } else if (workload == "add_two") {
+    request.add_to_field(bank, "coins", 1).add_to_field(treasury, "coins", 1);
   } else if (workload == "pay_guilds") {
     request.increment_field(fmt::format("guild:{}", draw_rank(20)), "coins", 1);
     request.increment_field(treasury, "coins", 1);
@@ -87,7 +89,7 @@ Request ContentionLoad::make_request(const Player& player) {
     }
   }
   request.increment_field(player.key, "coins", -1);
-  return options_.uses_keys ? request.set_idempotency_key(fmt::format("order:{}", number))
+  return options_.uses_keys ? request.set_idempotency_key(fmt::format("{}:{}", workload, number))
                             : request;
 }
 

@@ -39,6 +39,7 @@ void IdempotencyWorkload::start_order() {
   const std::uint32_t shard_count = cluster_.get_config().shard_count;
   Order& order = orders_.emplace_back(Order{fmt::format("order:{}", orders_.size())});
   draw_keys(order);
+  order.uses_additions = cluster_.get_initial_cluster_version() >= 4 && random_.draw_boolean(0.3);
   const std::size_t first_shard = random_.draw_index(shard_count);
   for (auto count = random_.draw_integer(1, shard_count); count > 0; --count) {
     const auto shard = static_cast<ShardId>((first_shard + count) % shard_count);
@@ -87,7 +88,10 @@ void IdempotencyWorkload::submit_attempt(Order& order, std::int64_t amount, Dura
                                          StepCallback callback) {
   Request request = order.conditions;
   for (const std::string& wallet : order.wallets) {
-    request.increment_field(wallet, order.key, amount).increment_field(wallet, "count", 1);
+    const OperationKind kind =
+        order.uses_additions ? OperationKind::AddToField : OperationKind::Increment;
+    request.add_operation({kind, wallet, order.key, {}, amount})
+        .add_operation({kind, wallet, "count", {}, 1});
   }
   for (const IdempotencyKey& key : amount == usual_amount ? order.usual_keys : order.other_keys) {
     request.add_idempotency_key(key);

@@ -34,6 +34,7 @@ class IdempotencyWorkload {
     std::vector<IdempotencyKey> other_keys;
     std::vector<std::string> wallets;
     Request conditions{Consistency::Strong};
+    bool uses_additions = false;
     // Of the attempt that claimed the key, as far as replies have shown them.
     std::optional<std::int64_t> amount;
     bool is_applied = false;

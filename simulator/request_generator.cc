@@ -72,8 +72,8 @@ RequestGenerator::RequestGenerator(Random& random, std::uint32_t shard_count)
   read_kinds_ = draw_mix({Get, GetPrefix, GetListTail, GetSize, CountPrefix, GetExpiry});
   condition_kinds_ = draw_mix({RequireEqual, RequireExists, RequireAbsent, RequireAtLeast,
                                RequireAtMost, RequirePrefix, RequireNoPrefix});
-  mutation_kinds_ =
-      draw_mix({Set, Increment, Append, DeleteField, DeleteRecord, ExpireAfter, ExpireAt});
+  mutation_kinds_ = draw_mix(
+      {Set, Increment, AddToField, Append, DeleteField, DeleteRecord, ExpireAfter, ExpireAt});
 }
 
 Request RequestGenerator::generate_request(ShardId preferred_shard) {
@@ -195,7 +195,8 @@ void RequestGenerator::add_write(Request& request, const RecordKey& record) {
                   random_.draw_item({0U, 0U, 1U}));
   }
   OperationKind kind = random_.draw_item(mutation_kinds_);
-  if (kind >= OperationKind::DeleteRecord && !record.is_transient) {
+  if (get_traits(kind).footprint == OperationTraits::Footprint::WholeRecord &&
+      !record.is_transient) {
     kind = OperationKind::Set;
   }
   add_operation(request, kind, record);
@@ -219,6 +220,7 @@ void RequestGenerator::add_operation(Request& request, OperationKind kind, const
       operation.value = get_recent_value();
       break;
     case Increment:
+    case AddToField:
       operation.field = counter_field;
       operation.integer = random_.draw_integer(1, max_amount);
       break;
@@ -361,7 +363,7 @@ Request RequestGenerator::generate_transfer(RequestType type) {
       .increment_field(source, coins_field, -amount)
       .increment_field(target, coins_field, amount - fee);
   if (fee > 0) {
-    request.increment_field(random_.draw_item(account_keys_), coins_field, fee);
+    request.add_to_field(random_.draw_item(account_keys_), coins_field, fee);
   }
   return random_.draw_boolean(0.3) ? request.set_decider(random_.draw_item({source, target}))
                                    : request;

@@ -55,6 +55,9 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
   if (random_.draw_boolean(0.3)) {
     subscriptions_.emplace(cluster, clients_, generator_.list_keys(), period / 4);
   }
+  if (random_.draw_boolean(0.25)) {
+    additions_.emplace(cluster, clients_, period / 15, request_timeout_);
+  }
 }
 
 void Workload::start_burst() {
@@ -70,6 +73,9 @@ void Workload::start_burst() {
   }
   if (fences_) {
     fences_->start_write();
+  }
+  if (additions_) {
+    additions_->start_step();
   }
   for (Player& player : players_) {
     player.burst_request_count =
@@ -106,6 +112,9 @@ void Workload::check_liveness(Duration timeout) {
   if (fences_) {
     fences_->stop_traffic();
   }
+  if (additions_) {
+    additions_->stop_traffic();
+  }
   if (subscriptions_) {
     subscriptions_->stop_traffic();
   }
@@ -126,6 +135,9 @@ void Workload::check_liveness(Duration timeout) {
   }
   if (fences_) {
     fences_->check_records(timeout);
+  }
+  if (additions_) {
+    additions_->check_records(timeout);
   }
   // The checker can judge a session's causal writes only after a flush.
   for (SimulatedClient* client : clients_) {

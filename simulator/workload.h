@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulator/addition_workload.h"
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/collection_workload.h"
 #include "simulator/fence_workload.h"
@@ -75,6 +76,7 @@ class Workload {
   std::optional<ScanWorkload> scans_;
   std::optional<RollbackWorkload> rollbacks_;
   std::optional<FenceWorkload> fences_;
+  std::optional<AdditionWorkload> additions_;
   std::optional<SubscriptionWorkload> subscriptions_;
   Duration max_background_interval_;
   Duration max_burst_interval_;

@@ -106,6 +106,8 @@ BUILDERS = [
     Builder("delete_field", "delete_field", "deletes the field", [KEY, FIELD]),
     Builder("increment_field", "increment", "adds amount; the result is the sum",
             [KEY, FIELD, make_integer("amount")]),
+    Builder("add_to_field", "add_to_field", "adds amount without a result, so additions commute",
+            [KEY, FIELD, make_integer("amount")]),
     Builder("append_element", "append", "appends to a list, and keeps its last capacity elements",
             [KEY, FIELD, ELEMENT, make_integer("capacity")]),
     Builder("delete_record", "delete_record", "deletes every field and the deadline", [KEY]),

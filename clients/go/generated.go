@@ -64,6 +64,7 @@ const (
 	OperationExpireAt                 OperationKind = 21
 	OperationExpireAfter              OperationKind = 22
 	OperationTrimList                 OperationKind = 23
+	OperationAddToField               OperationKind = 25
 	OperationRequireType              OperationKind = 64
 	OperationRequireMember            OperationKind = 65
 	OperationRequireNoMember          OperationKind = 66
@@ -301,6 +302,11 @@ func (request *Request) DeleteField(key string, field string) *Request {
 // IncrementField adds amount; the result is the sum.
 func (request *Request) IncrementField(key string, field string, amount int64) *Request {
 	return addOperation(request, OperationIncrement, key, field, "", amount, 0)
+}
+
+// AddToField adds amount without a result, so additions commute.
+func (request *Request) AddToField(key string, field string, amount int64) *Request {
+	return addOperation(request, OperationAddToField, key, field, "", amount, 0)
 }
 
 // AppendElement appends to a list, and keeps its last capacity elements.

@@ -67,6 +67,9 @@ class Request {
   Request& set_integer(std::string_view key, std::string_view field, std::int64_t value);
   Request& delete_field(std::string_view key, std::string_view field);
   Request& increment_field(std::string_view key, std::string_view field, std::int64_t amount);
+  // As increment_field, without a result. Transactions that change a record only in this way do not
+  // wait for each other. It needs cluster version 4.
+  Request& add_to_field(std::string_view key, std::string_view field, std::int64_t amount);
   Request& append_element(std::string_view key, std::string_view field, std::string_view element,
                           std::int64_t capacity);
   Request& delete_record(std::string_view key);

@@ -83,6 +83,9 @@ class SimulatedCluster {
   // Gives the running nodes a map with current_cluster_version. The others learn it from these.
   // Precondition: there is no admin service.
   void raise_cluster_version();
+  [[nodiscard]] ClusterVersion get_initial_cluster_version() const {
+    return initial_cluster_version_;
+  }
   // Gives the nodes a map without moves. Precondition: every view has reached its placement.
   void complete_moves();
   // Takes the place of the admin service's reports (V13). Returns true if no move remains.

@@ -1,5 +1,6 @@
 #include "backup/record_exporter.h"
 
+#include "data/additions.h"
 #include "data/cells.h"
 #include "data/effects.h"
 #include "store/store_keys.h"
@@ -8,8 +9,15 @@ namespace tandemkv {
 
 void RecordExporter::add_effects(std::string_view effects, std::string_view key_prefix) {
   visit_effects(effects, [&](const Effect& effect, bool /*is_new_record*/) {
-    if (!effect.is_slot_range() && effect.key.starts_with(key_prefix)) {
-      overrides_[std::string(effect.key)][std::string(effect.cell_name)] = effect.value;
+    if (effect.is_slot_range() || !effect.key.starts_with(key_prefix)) {
+      return;
+    }
+    Overrides& overrides = overrides_[std::string(effect.key)];
+    if (effect.is_addition()) {
+      overrides[field_cell_tag + std::string(effect.get_field())].amounts.emplace_back(
+          effect.value);
+    } else {
+      overrides[std::string(effect.cell_name)].value = effect.value;
     }
   });
 }
@@ -25,7 +33,8 @@ Status RecordExporter::add_pairs(std::string_view pairs) {
       store_prefix_ = prefix;
       start_record(get_record_key(pair.key));
     }
-    if (const std::string_view name = pair.key.substr(prefix_size); !apply_overrides(name)) {
+    if (const std::string_view name = pair.key.substr(prefix_size);
+        !apply_overrides(name, pair.value)) {
       add_cell(name, pair.value);
     }
   }
@@ -78,12 +87,17 @@ void RecordExporter::finish_record() {
   }
 }
 
-bool RecordExporter::apply_overrides(std::string_view name) {
+bool RecordExporter::apply_overrides(std::string_view name, std::string_view stored_value) {
   bool is_overridden = false;
   while (!record_.overrides.empty() && record_.overrides.begin()->first <= name) {
     const auto cell = record_.overrides.extract(record_.overrides.begin());
-    add_cell(cell.key(), cell.mapped());
     is_overridden = cell.key() == name;
+    const Override& change = cell.mapped();
+    std::string value(change.amounts.empty() ? change.value : is_overridden ? stored_value : "");
+    for (const std::string& amount : change.amounts) {
+      value = apply_addition(value, amount);
+    }
+    add_cell(cell.key(), value);
   }
   return is_overridden;
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "backup/record_stream.h"
 #include "data/collection_cells.h"
@@ -17,15 +18,20 @@ class RecordExporter {
   explicit RecordExporter(OperationHandler handle_operation)
       : handle_operation_(std::move(handle_operation)) {}
 
-  // Encoded Effects that override the stored cells, as far as their keys start with key_prefix.
-  // Call before add_pairs.
+  // Encoded Effects that override the stored cells or add to them (T11), as far as their keys start
+  // with key_prefix. Call before add_pairs.
   void add_effects(std::string_view effects, std::string_view key_prefix);
   // Encoded StorePairs, in key order over all calls.
   Status add_pairs(std::string_view pairs);
   Status finish_shard();
 
  private:
-  using Cells = std::map<std::string, std::string, std::less<>>;  // An empty value is a deletion.
+  using Cells = std::map<std::string, std::string, std::less<>>;
+  struct Override {
+    std::string value;                 // If it is empty, and there is no amount, a deletion.
+    std::vector<std::string> amounts;  // If there are any, they are added to the stored value.
+  };
+  using Overrides = std::map<std::string, Override, std::less<>>;
   struct Collection {
     std::string field;
     FieldType type = FieldType::Absent;
@@ -37,7 +43,7 @@ class RecordExporter {
   };
   struct CurrentRecord {
     std::string key;
-    Cells overrides;  // Those that add_cell has not had yet.
+    Overrides overrides;  // Those that add_cell has not had yet.
     Cells elements;
     std::map<std::string, Collection> collections;  // The unfinished ones, by their items' prefix.
     std::optional<std::int64_t> deadline;
@@ -51,7 +57,7 @@ class RecordExporter {
   void load_overrides(std::string key);
   void finish_record();
   // Adds the overrides up to name. Returns true if name has one.
-  bool apply_overrides(std::string_view name);
+  bool apply_overrides(std::string_view name, std::string_view stored_value = {});
   void add_cell(std::string_view name, std::string_view value);
   void export_list(std::string_view field, std::string_view header_cell);
   void add_item(std::string_view name, std::string_view value);
@@ -62,8 +68,8 @@ class RecordExporter {
   void emit_operation(const Operation& operation);
 
   OperationHandler handle_operation_;
-  std::map<std::string, Cells> overrides_;  // By key.
-  std::string store_prefix_;                // Of record_, without the generation.
+  std::map<std::string, Overrides> overrides_;  // By key.
+  std::string store_prefix_;                    // Of record_, without the generation.
   CurrentRecord record_;
   Status status_;  // The first error.
 };

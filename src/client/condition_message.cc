@@ -63,6 +63,7 @@ std::string describe_expectation(const Operation& condition) {
     case OperationKind::Set:
     case OperationKind::DeleteField:
     case OperationKind::Increment:
+    case OperationKind::AddToField:
     case OperationKind::Append:
     case OperationKind::DeleteRecord:
     case OperationKind::ExpireAt:

@@ -185,6 +185,7 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
   }
   plan.shard = shards_.front();
   plan.has_mutation = has_mutation(operations_);
+  plan.has_addition = has_addition(operations_);
   plan.retries_conflicts = request.get_conflict_retry();
   plan.reserves_results = has_many_shards && context_.result_budget != nullptr &&
                           std::ranges::any_of(operations_, returns_stored_values);

@@ -9,6 +9,8 @@ namespace tandemkv {
 
 // U4: this tag and a field, in place of a cell name, delete the SlotRange in the effect's value.
 inline constexpr char slot_range_tag = 'r';
+// T11: this tag and a field add the decimal amount in the effect's value. See data/additions.h.
+inline constexpr char addition_tag = 'a';
 
 // The new value of one cell. An empty key repeats the previous key; an empty value deletes.
 struct Effect {
@@ -17,6 +19,8 @@ struct Effect {
   std::string_view value;
 
   [[nodiscard]] bool is_slot_range() const { return cell_name.starts_with(slot_range_tag); }
+  [[nodiscard]] bool is_addition() const { return cell_name.starts_with(addition_tag); }
+  [[nodiscard]] std::string_view get_field() const { return cell_name.substr(1); }  // Of those two.
   static void visit_fields(auto& self, auto& visit) { visit(self.key, self.cell_name, self.value); }
 };
 

@@ -38,6 +38,8 @@ void Evaluator::begin_request(const EvaluationInput& input, const PendingVersion
   context_.time_ms = std::max(input.time_ms, removal_deadline);
   context_.is_replay = input.is_replay;
   context_.defers_key_deadlines = input.defers_key_deadlines;
+  context_.pending_additions = input.pending_additions;
+  context_.additions.clear_contents();
   if (!context_.nodes.is_empty()) [[unlikely]] {
     context_.nodes.discard_nodes();
   }
@@ -87,13 +89,19 @@ SliceEnd Evaluator::run_slice(WorkLimit limit) {
 
 Evaluation Evaluator::get_evaluation() const {
   const RequestTotals& totals = context_.totals;
+  if (totals.awaits_additions) [[unlikely]] {
+    return {
+        .outcome = ErrorCode::Conflict, .has_ineffective_mutation = true, .awaits_additions = true};
+  }
   return {context_.result.get_outcome(),
           context_.result.get_items(),
           context_.workspace.get_effects(),
           context_.workspace.get_last_write_index(),
           totals.has_ineffective_mutation || context_.result.has_failed(),
           totals.has_reached_size_limit,
-          totals.depends_on_time};
+          totals.depends_on_time,
+          /*result_buffer=*/nullptr,
+          context_.additions.get_view()};
 }
 
 std::vector<CellLoad> Evaluator::list_missing_cells() {
@@ -193,6 +201,8 @@ void Evaluator::run_operation() {
       return delete_field(context_);
     case Increment:
       return increment_field(context_);
+    case AddToField:
+      return add_to_field(context_);
     case Append:
       return append_element(context_);
     case DeleteRecord:

@@ -20,6 +20,7 @@ struct EvaluationInput {
   std::int64_t time_ms = 0;
   bool is_replay = false;
   bool defers_key_deadlines = false;
+  const PendingAdditions* pending_additions = nullptr;
 };
 
 // The views are valid until the evaluator's next request.
@@ -35,6 +36,9 @@ struct Evaluation {
   // At another time, more could differ than the value of a deadline that it writes.
   bool depends_on_time = false;
   ByteBuffer* result_buffer = nullptr;  // If set, it holds result, and the reply may take it.
+  std::string_view additions;  // T11: the amounts of the AddToField operations that have run.
+  // T11: the outcome is Conflict, since an overflow depends on undecided additions.
+  bool awaits_additions = false;
 };
 
 // Computes the result and the effects of operations in slices, and changes no cell.

@@ -147,6 +147,17 @@ void read_value_in_parts(OperationContext& context, std::string_view value) {
   }
 }
 
+std::int64_t write_sum(OperationContext& context) {
+  std::int64_t sum = 0;
+  if (__builtin_add_overflow(read_integer(context).value_or(0), context.operation->integer, &sum)) {
+    context.fail_field("would overflow");
+  }
+  const fmt::format_int text(sum);
+  context.workspace.write_cell(*context.record, context.field_cell_name, bytes_value_tag,
+                               {text.data(), text.size()});
+  return sum;
+}
+
 }  // namespace
 
 // A write that replaces a list stays blind: no client can observe the removal of the elements.
@@ -163,15 +174,19 @@ void delete_field(OperationContext& context) {
   }
 }
 
-void increment_field(OperationContext& context) {
-  std::int64_t sum = 0;
-  if (__builtin_add_overflow(read_integer(context).value_or(0), context.operation->integer, &sum)) {
-    context.fail_field("would overflow");
+void increment_field(OperationContext& context) { context.result.add_integer(write_sum(context)); }
+
+// T11. Other mutations of the field have waited for the pending additions, but this one has not.
+void add_to_field(OperationContext& context) {
+  const Operation& operation = *context.operation;
+  const absl::int128 sum = absl::int128(read_integer(context).value_or(0)) + operation.integer;
+  if (context.pending_additions != nullptr && !context.result.has_failed() &&
+      context.pending_additions->may_overflow(operation, sum)) {
+    context.totals.awaits_additions = true;
+    context.result.fail_request(ErrorCode::Conflict, {});
   }
-  const fmt::format_int text(sum);
-  context.workspace.write_cell(*context.record, context.field_cell_name, bytes_value_tag,
-                               {text.data(), text.size()});
-  context.result.add_integer(sum);
+  write_sum(context);
+  append_addition(context.additions, operation);
 }
 
 void read_field(OperationContext& context) {

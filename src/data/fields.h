@@ -9,6 +9,7 @@ namespace tandemkv {
 void set_field(OperationContext& context);
 void delete_field(OperationContext& context);
 void increment_field(OperationContext& context);
+void add_to_field(OperationContext& context);
 
 void read_field(OperationContext& context);
 void read_prefix(OperationContext& context);

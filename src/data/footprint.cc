@@ -110,6 +110,7 @@ bool has_write_to(Operations writer, Operations other) {
 // True if whatever conflicts with operation also conflicts with other.
 bool is_covered_by(const Operation& operation, const Operation& other) {
   return other.is_mutation() && operation.key == other.key && !covers_key_prefix(operation) &&
+         (!is_addition(other) || is_addition(operation)) &&
          (is_record_mutation(other) ||
           (get_traits(operation.kind).footprint == OperationTraits::Footprint::Field &&
            operation.field == other.field));
@@ -127,6 +128,32 @@ OperationKind get_footprint_kind(const Operation& operation) {
   return operation.is_mutation() ? OperationKind::Set : OperationKind::Get;
 }
 
+// Returns operations, and a read of each record that has a mutation for which needs_read is true.
+std::vector<Operation> add_reads_if(Operations operations, const auto& needs_read) {
+  std::vector<Operation> result;
+  result.reserve(operations.size() + 1);
+  std::string_view last_mutated_key;
+  for (const Operation& operation : operations) {
+    result.push_back(operation);
+    if (operation.is_mutation() && operation.key != last_mutated_key && needs_read(operation)) {
+      last_mutated_key = operation.key;
+      result.push_back({OperationKind::GetPrefix, operation.key});
+    }
+  }
+  return result;
+}
+
+struct SplitOperations {
+  explicit SplitOperations(Operations operations) {
+    for (const Operation& operation : operations) {
+      (is_addition(operation) ? additions : others).push_back(operation);
+    }
+  }
+
+  std::vector<Operation> additions;
+  std::vector<Operation> others;
+};
+
 }  // namespace
 
 std::ptrdiff_t count_times_to_live(Operations operations) {
@@ -137,6 +164,17 @@ std::ptrdiff_t count_times_to_live(Operations operations) {
 
 bool has_conflict(Operations left, Operations right) {
   return has_write_to(left, right) || has_write_to(right, left);
+}
+
+bool has_lock_conflict(Operations left, Operations right) {
+  if (!has_addition(left) && !has_addition(right)) [[likely]] {
+    return has_conflict(left, right);
+  }
+  const SplitOperations first(left);
+  const SplitOperations second(right);
+  return has_conflict(first.others, second.others) ||
+         has_conflict(first.additions, add_record_reads(second.others)) ||
+         has_conflict(second.additions, add_record_reads(first.others));
 }
 
 // Comparing neighbors suffices for the usual case, a condition before a write of the same field.
@@ -160,21 +198,17 @@ std::string encode_footprint(Operations operations) {
 }
 
 std::vector<Operation> add_record_reads(Operations operations) {
-  std::vector<Operation> result;
-  result.reserve(operations.size() + 1);
-  std::string_view last_mutated_key;
-  for (const Operation& operation : operations) {
-    result.push_back(operation);
-    if (operation.is_mutation() && operation.key != last_mutated_key) {
-      last_mutated_key = operation.key;
-      result.push_back({OperationKind::GetPrefix, operation.key});
-    }
-  }
-  return result;
+  return add_reads_if(operations, [](const Operation& /*mutation*/) { return true; });
+}
+
+std::vector<Operation> make_lock_footprint(Operations operations) {
+  return add_reads_if(operations, [&](const Operation& mutation) {
+    return !is_commuting_addition(mutation, operations);
+  });
 }
 
 std::string encode_lock_footprint(Operations operations) {
-  std::vector<Operation> footprint = add_record_reads(operations);
+  std::vector<Operation> footprint = make_lock_footprint(operations);
   if (std::string encoded_footprint = encode_footprint(footprint);
       footprint.size() <= max_operation_count && encoded_footprint.size() <= max_request_bytes) {
     return encoded_footprint;

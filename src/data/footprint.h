@@ -22,8 +22,17 @@ inline bool covers_key_prefix(const Operation& operation) {
 // Counts the operations that set, read or test a time to live.
 std::ptrdiff_t count_times_to_live(Operations operations);
 
+// T11: true if operation, which is one of operations, shares its record with the additions of other
+// transactions. A decision loads and computes its sums in one step, so large requests do not.
+inline bool is_commuting_addition(const Operation& operation, Operations operations) {
+  return is_addition(operation) && operations.size() <= max_unpaced_operation_count;
+}
+
 // True if one list writes a cell that the other reads or writes.
 bool has_conflict(Operations left, Operations right);
+// T11: the same among locks, where an addition conflicts with no other addition, but with every
+// other mutation of its record.
+bool has_lock_conflict(Operations left, Operations right);
 
 // Returns an encoded list without values that has the same conflicts and records as operations.
 std::string encode_footprint(Operations operations);
@@ -32,7 +41,10 @@ std::string encode_footprint(Operations operations);
 // with the mutations of those records' other fields.
 std::vector<Operation> add_record_reads(Operations operations);
 
-// T9: returns a valid encoded list that has at least the conflicts of add_record_reads(operations).
+// T9, T11: the same, except that a commuting addition gets no read.
+std::vector<Operation> make_lock_footprint(Operations operations);
+
+// Returns a valid encoded list that has at least the conflicts of make_lock_footprint(operations).
 std::string encode_lock_footprint(Operations operations);
 
 // Returns InvalidArgument if a mutation could touch a field that matches one of patterns.

@@ -14,11 +14,14 @@
 
 namespace tandemkv {
 
+// Whether has_conflict or has_lock_conflict compares two footprints.
+enum class ConflictRule : std::uint8_t { Cells, Locks };
+
 // Items with footprints, indexed by key and field: the locks of a shard, the requests that wait for
 // them, and the records of a witness.
 // Item has `std::string_view get_operations() const`, which returns a valid encoded list.
 // A change invalidates all pointers to items and ids.
-template <typename Id, typename Item>
+template <typename Id, typename Item, ConflictRule Rule = ConflictRule::Cells>
 class FootprintTable {
  public:
   struct IndexedItem : Item {
@@ -106,7 +109,8 @@ class FootprintTable {
     }
     ++visit_count_;
     const auto visit_candidate = [&](const Id& id, const Item& item) {
-      return !has_conflict(operations, decode_footprint(item)) || visit_item(id, item);
+      constexpr auto is_conflict = Rule == ConflictRule::Locks ? has_lock_conflict : has_conflict;
+      return !is_conflict(operations, decode_footprint(item)) || visit_item(id, item);
     };
     if (!footprints_.empty() && footprints_.rbegin()->first == key_prefix_sort_key &&
         !visit_range(key_prefix_sort_key, key_prefix_sort_key, visit_candidate)) [[unlikely]] {
@@ -132,12 +136,11 @@ class FootprintTable {
         continue;
       }
       const Access own_access = get_access(operation);
-      for (const Access access : {RecordWrite, FieldWrite, RangeRead, FieldRead}) {
-        if ((!operation.is_mutation() && access > FieldWrite) ||
-            (finished_accesses >> access & 1) != 0) {
+      for (const Access access : {RecordWrite, FieldWrite, Addition, RangeRead, FieldRead}) {
+        if (!may_conflict(own_access, access) || (finished_accesses >> access & 1) != 0) {
           continue;
         }
-        const bool is_one_field = names_field(own_access) && names_field(access);
+        const bool is_one_field = needs_same_field(own_access, access);
         const Hash first_hash = is_one_field ? hash_field(operation) : 0;
         finished_accesses |= is_one_field ? 0 : 1U << access;
         if (!visit_range(
@@ -173,23 +176,34 @@ class FootprintTable {
  private:
   using Hash = HashIndex::Hash;
   // A read of the deadline counts as a FieldRead, and that of a prefix or a record as a RangeRead.
-  enum Access : std::uint8_t { RecordWrite, FieldWrite, RangeRead, FieldRead };
-  static constexpr Hash max_field_hash = (Hash{1} << 30) - 1;
+  enum Access : std::uint8_t { RecordWrite, FieldWrite, Addition, RangeRead, FieldRead };
+  static constexpr Hash max_field_hash = (Hash{1} << 29) - 1;
   // No hash finds the keys with a prefix, so every request is compared with such an item.
   static constexpr std::uint64_t key_prefix_sort_key = UINT64_MAX;
 
   static Access get_access(const Operation& operation) {
     using enum OperationTraits::Footprint;
     const OperationTraits::Footprint footprint = get_traits(operation.kind).footprint;
+    if (Rule == ConflictRule::Locks && is_addition(operation)) {
+      return Addition;
+    }
     if (operation.is_mutation()) {
       return footprint == Field ? FieldWrite : RecordWrite;
     }
     return footprint == Field || footprint == Deadline ? FieldRead : RangeRead;
   }
-  static bool names_field(Access access) { return access == FieldWrite || access == FieldRead; }
-  // So an operation finds its possible conflicts in four ranges, however many items share its key.
+  static bool may_conflict(Access own, Access other) {
+    return other == Addition ? Rule == ConflictRule::Locks && own != Addition
+                             : own <= Addition || other < Addition;
+  }
+  static bool needs_same_field(Access own, Access other) {
+    const auto [first, second] = std::minmax(own, other);
+    return (first == FieldWrite && second == FieldWrite) ||
+           (first != RecordWrite && second == FieldRead);
+  }
+  // So an operation finds its possible conflicts in five ranges, however many items share its key.
   static std::uint64_t make_sort_key(Hash key_hash, Access access, Hash field_hash) {
-    return std::uint64_t{key_hash} << 32 | std::uint64_t{access} << 30 | field_hash;
+    return std::uint64_t{key_hash} << 32 | std::uint64_t{access} << 29 | field_hash;
   }
 
   static Hash hash_key(std::string_view key) { return static_cast<Hash>(hash_bytes(key)); }

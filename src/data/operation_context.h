@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "data/additions.h"
 #include "data/cells.h"
 #include "data/order_tree.h"
 #include "data/result_builder.h"
@@ -25,6 +26,7 @@ struct RequestTotals {
   bool has_ineffective_mutation = false;
   bool has_reached_size_limit = false;
   bool depends_on_time = false;
+  bool awaits_additions = false;
 };
 
 // The first byte of Range::cursor, before the name of a field or the key of an item.
@@ -85,6 +87,8 @@ struct OperationContext {
   // execution may have found fewer of them.
   bool is_replay = false;
   bool defers_key_deadlines = false;  // X8: it leaves those of idempotency keys unassigned.
+  const PendingAdditions* pending_additions = nullptr;  // T11. Null stands for none.
+  ByteBuffer additions;                                 // See Evaluation.
 
   const Operation* operation = nullptr;
   Record* record = nullptr;

@@ -135,6 +135,8 @@ bool has_mutation(Operations operations) {
                      [](const Operation& operation) { return operation.is_mutation(); });
 }
 
+bool has_addition(Operations operations) { return std::ranges::any_of(operations, is_addition); }
+
 std::vector<Operation> decode_unchecked_operations(std::string_view encoded_operations) {
   std::vector<Operation> operations;
   for (Decoder decoder(encoded_operations); !decoder.is_at_end();) {

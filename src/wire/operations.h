@@ -35,6 +35,10 @@ inline bool is_preview(Operations operations) {
 }
 // False for a preview.
 bool has_mutation(Operations operations);
+inline bool is_addition(const Operation& operation) {
+  return operation.kind == OperationKind::AddToField;
+}
+bool has_addition(Operations operations);
 // K3 to K5: true if they can lease or lock all records with a key prefix.
 bool names_key_prefix(Operations operations);
 

@@ -63,6 +63,10 @@ Request& Request::increment_field(std::string_view key, std::string_view field,
   return add_operation({OperationKind::Increment, key, field, {}, amount});
 }
 
+Request& Request::add_to_field(std::string_view key, std::string_view field, std::int64_t amount) {
+  return add_operation({OperationKind::AddToField, key, field, {}, amount});
+}
+
 Request& Request::append_element(std::string_view key, std::string_view field,
                                  std::string_view element, std::int64_t capacity) {
   return add_operation({OperationKind::Append, key, field, element, capacity});

@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "backup/record_exporter.h"
+#include "data/additions.h"
 #include "data/stored_outcome.h"
+#include "store/store_keys.h"
 
 namespace tandemkv {
 namespace {
@@ -45,6 +48,34 @@ TEST(LockResolutionTest, CommitsUndecidedTransactionWithAllVotesAndStoresItsOutc
   const std::string outcome = "own, sword";
   EXPECT_THAT(list_committed_effects(cut), ElementsAre(Pair(key_shard, encode_key_effects(outcome)),
                                                        Pair(item_shard, "item effects")));
+}
+
+TEST(LockResolutionTest, ExportsSumOfStoredValueAndAllCommittedAdditions) {
+  std::vector<std::string> fields;
+  RecordExporter exporter([&](const Operation& operation) {
+    if (operation.kind == OperationKind::Set) {
+      fields.push_back(fmt::format("{}.{}={}", operation.key, operation.field, operation.value));
+    }
+    return Status();
+  });
+  const Request additions = Request()
+                                .add_to_field("bank", "coins", 1)
+                                .add_to_field("bank", "coins", -20)
+                                .add_to_field("bank", "bonds", 3)
+                                .add_to_field("vault", "coins", 4);
+  for (const Operation& addition : additions.get_operations()) {
+    ByteBuffer effects;
+    append_addition(effects, addition);
+    exporter.add_effects(effects.get_view(), "");
+  }
+  std::string store_key;
+  append_record_prefix(store_key, get_generation_prefix(item_shard, 0), "bank");
+
+  ASSERT_TRUE(
+      exporter.add_pairs(encode_to_string(StorePair{store_key + "fcoins", "b100"})).is_ok());
+  ASSERT_TRUE(exporter.finish_shard().is_ok());
+
+  EXPECT_THAT(fields, ElementsAre("bank.bonds=3", "bank.coins=81", "vault.coins=4"));
 }
 
 }  // namespace

@@ -146,6 +146,32 @@ TEST(FootprintTest, TableFindsExactlyTheConflictingItems) {
   }
 }
 
+TEST(FootprintTest, LockTableFindsConflictsOfAdditionsWithoutTestingOtherAdditions) {
+  using enum OperationKind;
+  const Request addition = Request().add_to_field("key", "a", 1);
+  const std::vector<std::pair<Operation, bool>> cases = {
+      {{AddToField, "key", "a"}, false}, {{AddToField, "key", "b"}, false},
+      {{Get, "key", "a"}, true},         {{Get, "key", "b"}, false},
+      {{GetPrefix, "key", ""}, true},    {{GetPrefix, "key", "b"}, false},
+      {{Set, "key", "b"}, true},         {{Increment, "key", "a"}, true},
+      {{DeleteRecord, "key"}, true},     {{GetExpiry, "key"}, false},
+      {{Set, "other", "a"}, false}};
+  for (const auto& [operation, is_conflict] : cases) {
+    const Request other = Request().add_operation(operation);
+    for (const auto& [holder, request] : {std::pair(addition, other), std::pair(other, addition)}) {
+      int test_count = 0;
+      FootprintTable<std::uint64_t, CountedItem, ConflictRule::Locks> table;
+      table.insert_item(1, {holder, &test_count});
+      test_count = 0;
+      EXPECT_EQ(table.find_conflict(request.get_operations()) != nullptr, is_conflict)
+          << "kind=" << static_cast<int>(operation.kind) << " field=" << operation.field;
+      EXPECT_TRUE(operation.kind != AddToField || test_count == 0);
+    }
+  }
+  // Witnesses use this rule, since the order of a replay decides which addition overflows.
+  EXPECT_TRUE(has_request_conflict(addition, addition));
+}
+
 TEST(FootprintTest, TableTestsNoSharedLockAndNoLockOfAnotherField) {
   const auto make_bid = [](std::uint64_t id) {
     return Request().require_exists("offer", "price").set_field("offer", std::to_string(id), "");

@@ -168,3 +168,5 @@ def test_guild_bank_applies_a_transfer_once_and_is_never_overdrawn(cluster):
                                    [[transfer_id, "red", "dan", "-40"] for transfer_id in "ab"])
     assert sorted(withdrawals) == ["not enough coins\n", "the bank has 20 coins\n"]
     assert cluster.run_client_command("get", "player:dan", "coins") == "80\n"
+    assert cluster.run_client_command("add-to-field", "treasury", "banked_coins", "-5") == ""
+    assert cluster.run_client_command("get", "treasury", "banked_coins") == "15\n"

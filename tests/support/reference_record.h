@@ -50,6 +50,9 @@ inline bool apply_operation(const Operation& operation, ReferenceRecord& record,
       result.value = std::to_string(integer + operation.integer);
       record[name] = {name, false, *result.value};
       break;
+    case AddToField:
+      record[name] = {name, false, std::to_string(integer + operation.integer)};
+      break;
     case Append:
       elements.emplace_back(operation.value);
       keep_tail();

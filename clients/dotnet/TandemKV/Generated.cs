@@ -44,6 +44,7 @@ namespace TandemKV
         ExpireAt = 21,
         ExpireAfter = 22,
         TrimList = 23,
+        AddToField = 25,
         RequireType = 64,
         RequireMember = 65,
         RequireNoMember = 66,
@@ -256,6 +257,10 @@ namespace TandemKV
         /// <summary>Adds amount; the result is the sum.</summary>
         public Request IncrementField(Bytes key, Bytes field, long amount) =>
             AddOperation(OperationKind.Increment, key, field, "", amount, 0);
+
+        /// <summary>Adds amount without a result, so additions commute.</summary>
+        public Request AddToField(Bytes key, Bytes field, long amount) =>
+            AddOperation(OperationKind.AddToField, key, field, "", amount, 0);
 
         /// <summary>Appends to a list, and keeps its last capacity elements.</summary>
         public Request AppendElement(Bytes key, Bytes field, Bytes element, long capacity) =>

@@ -39,6 +39,7 @@ export enum OperationKind {
   ExpireAt = 21,
   ExpireAfter = 22,
   TrimList = 23,
+  AddToField = 25,
   RequireType = 64,
   RequireMember = 65,
   RequireNoMember = 66,
@@ -147,6 +148,8 @@ export class RequestBuilder {
   deleteField(key: Bytes, field: Bytes): this;
   /** Adds amount; the result is the sum. */
   incrementField(key: Bytes, field: Bytes, amount: Integer): this;
+  /** Adds amount without a result, so additions commute. */
+  addToField(key: Bytes, field: Bytes, amount: Integer): this;
   /** Appends to a list, and keeps its last capacity elements. */
   appendElement(key: Bytes, field: Bytes, element: Bytes, capacity: Integer): this;
   /** Deletes every field and the deadline. */

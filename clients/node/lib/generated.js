@@ -41,6 +41,7 @@ const OperationKind = Object.freeze({
   ExpireAt: 21,
   ExpireAfter: 22,
   TrimList: 23,
+  AddToField: 25,
   RequireType: 64,
   RequireMember: 65,
   RequireNoMember: 66,
@@ -223,6 +224,9 @@ exports.RequestBuilder = class RequestBuilder {
   }
   incrementField(key, field, amount) {
     return this.addOperation(OperationKind.Increment, key, field, "", amount, 0);
+  }
+  addToField(key, field, amount) {
+    return this.addOperation(OperationKind.AddToField, key, field, "", amount, 0);
   }
   appendElement(key, field, element, capacity) {
     return this.addOperation(OperationKind.Append, key, field, element, capacity, 0);

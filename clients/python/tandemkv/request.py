@@ -37,6 +37,7 @@ class OperationKind(IntEnum):
     EXPIRE_AT = 21
     EXPIRE_AFTER = 22
     TRIM_LIST = 23
+    ADD_TO_FIELD = 25
     GET = 32
     GET_PREFIX = 33
     GET_LIST_TAIL = 34
@@ -181,6 +182,10 @@ class Request:
 
     def increment_field(self, key: Name, field: Name, amount: int) -> Self:
         return self.add_operation(OperationKind.INCREMENT, key, field, integer=amount)
+
+    def add_to_field(self, key: Name, field: Name, amount: int) -> Self:
+        """Increment without a result. Transactions that only add to a record do not conflict."""
+        return self.add_operation(OperationKind.ADD_TO_FIELD, key, field, integer=amount)
 
     def append_element(self, key: Name, field: Name, element: Value, capacity: int) -> Self:
         return self.add_operation(OperationKind.APPEND, key, field, element, capacity)

@@ -30,6 +30,9 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
   CHECK_INVARIANT(state.get_applied_index() == raft.get_commit_index(),
                   "applied_index={} of shard={} is behind commit_index={}",
                   state.get_applied_index(), raft.get_shard(), raft.get_commit_index());
+  for (const auto& [transaction, lock] : latest_.get_locks().get_items()) {
+    pending_additions_.add_prepare(lock.prepared_effects);
+  }
   for (LogIndex index = raft.get_commit_index() + 1; index <= log_.get_last_index(); ++index) {
     const std::string_view stored_entry = log_.get_entry(index);
     add_pending_entry(decode_trusted<Entry>(stored_entry), stored_entry, index);
@@ -39,6 +42,12 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
 
 void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
                                  LogIndex index) {
+  if (entry.kind == EntryKind::Prepare && entry.outcome == ErrorCode::Ok) {
+    pending_additions_.add_prepare(decode_trusted<PrepareDetail>(entry.detail).prepared_effects);
+  } else if (entry.kind == EntryKind::Decision) {
+    const TransactionId transaction = decode_trusted<DecisionDetail>(entry.detail).transaction;
+    pending_additions_.remove_prepare(latest_.get_locks().find_item(transaction)->prepared_effects);
+  }
   latest_.apply_entry(entry, index);
   unassigned_keys_.add_entry(entry);
   client_table_.set_byte_count(latest_.get_client_bytes());
@@ -162,7 +171,7 @@ std::string_view Executor::encode_detail(const auto& detail) {
 // The reads are for a lock without them, which a leader of release 0.3.0 or earlier has granted.
 const TransactionId* Executor::find_blocking_lock(Operations operations) const {
   const LockTable& locks = latest_.get_locks();
-  return locks.is_empty() ? nullptr : locks.find_conflict(add_record_reads(operations));
+  return locks.is_empty() ? nullptr : locks.find_conflict(make_lock_footprint(operations));
 }
 
 std::optional<Evaluation> Executor::find_transaction_conflict(const ClientRequest& request,
@@ -205,6 +214,11 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
     entry.kind = EntryKind::Prepare;
     const std::string footprint =
         locks_only_fields ? encode_footprint(operations) : encode_lock_footprint(operations);
+    std::string deferred_effects;
+    if (!evaluation.additions.empty() && entry.outcome == ErrorCode::Ok) {
+      entry.effects = deferred_effects =
+          defer_additions(operations, entry.effects, evaluation.additions);
+    }
     entry.detail = encode_detail(
         PrepareDetail{request.transactions.front(), footprint, std::exchange(entry.effects, {}),
                       list_other_parts(request), request.collects_outcomes, epoch, shared_outcome});
@@ -233,6 +247,14 @@ void Executor::execute_decision(const ClientRequest& decision) {
   Lock lock = *latest_.get_locks().find_item(transaction);
   add_part_outcomes(lock.prepared_effects, decision.part_outcomes);
   const bool is_commit = decision.kind == RequestKind::CommitTransaction;
+  if (is_commit && !list_added_fields(lock.prepared_effects).empty()) {
+    COVER_BRANCH("T11_additions_committed");
+    lock.prepared_effects =
+        resolve_additions(lock.prepared_effects, [&](std::string_view key, std::string_view name) {
+          const Cell* const cell = cache_.get_record(key).cells.find_cell(name);
+          return cell != nullptr ? versions_.read_cell(*cell, {}) : "";
+        });
+  }
   append_entry({.kind = EntryKind::Decision,
                 .detail = encode_detail(
                     DecisionDetail{transaction, !is_commit && !lock.other_parts.empty()}),

@@ -77,6 +77,7 @@ class Executor {
     // X8: a witness has recorded a key only if it knew version 4, which this node may not yet.
     input.defers_key_deadlines =
         environment_.has_cluster_version(4) || (input.is_replay && input.time_ms == INT64_MAX);
+    input.pending_additions = &pending_additions_;
     evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells);
   }
   // Increases when a record with is_watched changes. A commit does not change the latest state.
@@ -95,7 +96,8 @@ class Executor {
   // Precondition: request.id is new, and evaluation is that of the latest state.
   void append_write(const ClientRequest& request, Operations operations,
                     const Evaluation& evaluation, bool is_replay, bool locks_only_fields = false);
-  // Precondition: the latest state has the transaction's lock.
+  // Precondition: the latest state has the transaction's lock. For a commit, the cache has the
+  // fields that it adds to.
   void execute_decision(const ClientRequest& decision);
   void append_entry(const Entry& entry);
   // R7: the client has closed. Only this leader knows that, so a failover leaves it to expire.
@@ -155,6 +157,7 @@ class Executor {
   CellCache& cache_;
   ControlState latest_;
   PendingVersions versions_;
+  PendingAdditions pending_additions_;  // Of the locks in latest_.
   Reservation pending_entries_;
   Reservation pinned_memory_;                                // Of versions_.
   Reservation client_table_;                                 // Of latest_.

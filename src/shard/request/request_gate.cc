@@ -159,6 +159,17 @@ void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction)
   }
 }
 
+void RequestGate::await_additions(Attempt& attempt) {
+  COVER_BRANCH("T11_addition_waits_near_overflow");
+  const std::vector<Operation> footprint = add_record_reads(attempt.operations);
+  const Operations operations = std::exchange(attempt.operations, footprint);
+  if (attempt.waiter != nullptr) {
+    queues_.revoke_precedence(*attempt.waiter);
+  }
+  await_lock(attempt, *executor_.get_latest().get_locks().find_conflict(footprint));
+  attempt.operations = operations;
+}
+
 void RequestGate::await_preceding_waiter(Attempt& attempt, WaiterId preceding_id) {
   COVER_BRANCH("T3_prepare_waits_for_waiter");
   if (Waiter* waiter = suspend_for_lock(attempt)) {
@@ -239,12 +250,52 @@ void RequestGate::refuse_for_damage(Attempt& attempt) {
   }
 }
 
-bool RequestGate::open_records(Attempt& attempt) {
+bool RequestGate::refuse_damaged_records(Attempt& attempt) {
   const bool is_diverged = raft_.get_condition() == CellCondition::Diverged;
   if (is_diverged || meets_hash_mismatch(attempt) ||
       (attempt.waiter != nullptr && attempt.waiter->has_failed_load)) [[unlikely]] {
     COVER_BRANCH("D1_request_meets_damage");
     refuse_for_damage(attempt);
+    return true;
+  }
+  return false;
+}
+
+// The lock keeps the records from expiring (X3), so their deadlines do not matter.
+bool RequestGate::open_added_fields(Attempt& attempt, std::string_view prepared_effects) {
+  const std::vector<Operation> reads = list_added_fields(prepared_effects);
+  if (reads.empty()) [[likely]] {
+    return true;
+  }
+  attempt.operations = reads;
+  const bool is_refused = refuse_damaged_records(attempt);
+  attempt.operations = {};
+  if (is_refused) {
+    return false;
+  }
+  std::vector<Record*>& records = environment_.scratch.records;
+  const std::size_t unloaded_count = executor_.find_records(reads, records);
+  attempt.records = records;
+  std::vector<CellLoad> loads;
+  std::string name;
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    const Cell* const cell =
+        records[index]->cells.find_cell(make_field_cell_name(name, reads[index].field));
+    if (!executor_.get_cache().is_loaded(*records[index], name) ||
+        (cell != nullptr && cell->is_truncated)) {
+      loads.push_back({records[index], name, /*max_cell_count=*/1});
+    }
+  }
+  if (unloaded_count == 0 && loads.empty()) {
+    return true;
+  }
+  COVER_BRANCH("T11_decision_waits_for_load");
+  await_records(attempt, unloaded_count == 0 ? std::move(loads) : std::vector<CellLoad>());
+  return false;
+}
+
+bool RequestGate::open_records(Attempt& attempt) {
+  if (refuse_damaged_records(attempt)) {
     return false;
   }
   std::vector<Record*>& records = environment_.scratch.records;
@@ -357,8 +408,8 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   if (attempt.request.kind == RequestKind::Prepare &&
       !queues_.leases.has_own_lease(attempt.operations, environment_.clock.get_time(),
                                     request.lease_id)) {
-    if (const WaiterId preceding_id =
-            queues_.find_preceding_waiter(attempt.waiter, add_record_reads(attempt.operations))) {
+    if (const WaiterId preceding_id = queues_.find_preceding_waiter(
+            attempt.waiter, make_lock_footprint(attempt.operations))) {
       if (!attempt.request.waits_for_lock) {
         return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
       }

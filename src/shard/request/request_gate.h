@@ -53,6 +53,8 @@ class RequestGate {
   }
   bool open_records(Attempt& attempt);
   bool open_records_for_write(Attempt& attempt);
+  // T11: for the commit of a lock, loads the fields that its prepared_effects add to.
+  bool open_added_fields(Attempt& attempt, std::string_view prepared_effects);
   // X7: returns true if attempt.time.latest_ms is not before the request's submission.
   bool confirm_time(Attempt& attempt);
   // Returns nothing if the attempt waits or was refused. Precondition: its records are open. The
@@ -70,6 +72,8 @@ class RequestGate {
   void await_key_page(Attempt& attempt);
   void await_commit(Attempt& attempt, LogIndex index);
   void await_lock(Attempt& attempt, const TransactionId& transaction);
+  // T11: for the undecided additions to its fields, which later additions then do not pass.
+  void await_additions(Attempt& attempt);
 
  private:
   // D4. A key scan could omit a record that this replica has lost.
@@ -78,6 +82,8 @@ class RequestGate {
     return mismatch.is_set() && ((attempt.waiter != nullptr && attempt.waiter->key_page) ||
                                  mismatch.may_differ(attempt.operations));
   }
+  // D1, D4: returns true if it has refused the attempt, or left it to a successor.
+  bool refuse_damaged_records(Attempt& attempt);
   // Returns the waiter, which the caller puts in a queue, or null after a refusal.
   Waiter* suspend_attempt(Attempt& attempt, bool loads_records = false);
   [[nodiscard]] ShardBacklog get_backlog() const {

@@ -315,6 +315,10 @@ void RequestRules::run_write(Attempt& attempt) {
   if (!result) {
     return;
   }
+  if (result->awaits_additions && waits_for_locks(request)) [[unlikely]] {
+    gate_.await_additions(attempt);
+    return;
+  }
   limit_shared_result(request, *result);
   const Evaluation& evaluation = *result;
   const auto stores_outcome = [](const Operation& operation) {
@@ -569,6 +573,12 @@ void RequestRules::run_decision(Attempt& attempt) {
   }
   if (has_lock ? !gate_.reserve_capacity(attempt, control_entry)
                : !gate_.reserve_capacity(attempt, held_reply)) {
+    return;
+  }
+  // Its effects are the sums of the amounts and the present values (T11).
+  if (has_lock && !is_abort &&
+      !gate_.open_added_fields(attempt,
+                               latest_.get_locks().find_item(transaction)->prepared_effects)) {
     return;
   }
   const bool has_blocked_part = is_abort && queues_.has_blocked_part(transaction);

@@ -94,8 +94,9 @@ WaiterId WaitQueues::find_preceding_waiter(const Waiter* waiter, Operations oper
   return find_earlier_waiter(footprints_, waiter, operations);
 }
 
-WaiterId WaitQueues::find_earlier_waiter(const FootprintTable<WaiterId, Footprint>& footprints,
-                                         const Waiter* waiter, Operations operations) {
+WaiterId WaitQueues::find_earlier_waiter(
+    const FootprintTable<WaiterId, Footprint, ConflictRule::Locks>& footprints,
+    const Waiter* waiter, Operations operations) {
   WaiterId preceding_id = 0;
   footprints.visit_conflicts(operations, [&](WaiterId id, const Footprint&) {
     preceding_id = waiter == nullptr || id < waiter->id ? id : 0;

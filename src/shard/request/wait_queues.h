@@ -146,8 +146,9 @@ class WaitQueues {
   };
 
   Footprint make_footprint(Operations operations);
-  static WaiterId find_earlier_waiter(const FootprintTable<WaiterId, Footprint>& footprints,
-                                      const Waiter* waiter, Operations operations);
+  static WaiterId find_earlier_waiter(
+      const FootprintTable<WaiterId, Footprint, ConflictRule::Locks>& footprints,
+      const Waiter* waiter, Operations operations);
 
   const Clock& clock_;
   MemoryBudget& budget_;
@@ -156,8 +157,10 @@ class WaitQueues {
   absl::btree_multiset<RequestId> request_ids_;                 // Of the waiters that have one.
   absl::btree_map<std::uint64_t, WaiterId> last_lock_waiters_;  // By contended_cell_hash.
   absl::btree_set<std::pair<TransactionId, WaiterId>> prepares_;
-  FootprintTable<WaiterId, Footprint> footprints_;        // Of the waiters with precedence.
-  FootprintTable<WaiterId, Footprint> lease_footprints_;  // Of those with an awaited_lease.
+  FootprintTable<WaiterId, Footprint, ConflictRule::Locks>
+      footprints_;  // Of the waiters with precedence.
+  FootprintTable<WaiterId, Footprint, ConflictRule::Locks>
+      lease_footprints_;  // Of those with an awaited_lease.
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
 };
 

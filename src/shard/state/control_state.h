@@ -51,7 +51,7 @@ struct Lock {
   }
 };
 
-using LockTable = FootprintTable<TransactionId, Lock>;
+using LockTable = FootprintTable<TransactionId, Lock, ConflictRule::Locks>;
 
 // Everything that a log prefix determines, except cell values. Every replica has one for its
 // committed entries, and a leader has a second for its whole log.

@@ -24,6 +24,7 @@ public enum OperationKind {
   EXPIRE_AT(21),
   EXPIRE_AFTER(22),
   TRIM_LIST(23),
+  ADD_TO_FIELD(25),
   REQUIRE_TYPE(64),
   REQUIRE_MEMBER(65),
   REQUIRE_NO_MEMBER(66),
@@ -87,6 +88,7 @@ public enum OperationKind {
       case 21 -> EXPIRE_AT;
       case 22 -> EXPIRE_AFTER;
       case 23 -> TRIM_LIST;
+      case 25 -> ADD_TO_FIELD;
       case 64 -> REQUIRE_TYPE;
       case 65 -> REQUIRE_MEMBER;
       case 66 -> REQUIRE_NO_MEMBER;

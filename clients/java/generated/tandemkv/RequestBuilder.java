@@ -177,6 +177,16 @@ public abstract class RequestBuilder {
     return addOperation(OperationKind.INCREMENT, key, field, EMPTY, amount, 0);
   }
 
+  /** Adds amount without a result, so additions commute. */
+  public Request addToField(String key, String field, long amount) {
+    return addOperation(OperationKind.ADD_TO_FIELD, Encoder.encodeText(key), Encoder.encodeText(field), EMPTY, amount, 0);
+  }
+
+  /** Adds amount without a result, so additions commute. */
+  public Request addToField(byte[] key, byte[] field, long amount) {
+    return addOperation(OperationKind.ADD_TO_FIELD, key, field, EMPTY, amount, 0);
+  }
+
   /** Appends to a list, and keeps its last capacity elements. */
   public Request appendElement(String key, String field, String element, long capacity) {
     return addOperation(OperationKind.APPEND, Encoder.encodeText(key), Encoder.encodeText(field), Encoder.encodeText(element), capacity, 0);

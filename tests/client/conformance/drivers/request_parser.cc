@@ -90,6 +90,7 @@ const std::map<std::string, BuilderFunction> builder_functions = {
     {"set_integer", bind_builder(&Request::set_integer)},
     {"delete_field", bind_builder(&Request::delete_field)},
     {"increment_field", bind_builder(&Request::increment_field)},
+    {"add_to_field", bind_builder(&Request::add_to_field)},
     {"append_element", bind_builder(&Request::append_element)},
     {"delete_record", bind_builder(&Request::delete_record)},
     {"set_expiry", bind_builder(&Request::set_expiry)},
