@@ -393,7 +393,8 @@ ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& r
 
 Result<TransactionsReply> ClusterSnapshot::read_transactions(ShardId shard) {
   for (std::vector<Holder> holders; !(holders = list_holders(shard, 1)).empty();) {
-    const AdminCall call = make_call(holders.front().node, "read_transactions", shard);
+    AdminCall call = make_call(holders.front().node, "read_transactions", shard);
+    call.arguments["applies_additions"] = true;
     const Result<std::string> body = admin_.execute_calls({call}, snapshot_read_timeout).front();
     const auto has_other_hash = [&](const Holder& holder) {
       return holder.transaction_hash != hash_bytes(*body);

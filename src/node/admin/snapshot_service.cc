@@ -7,6 +7,7 @@
 
 #include "cluster/snapshot_replies.h"
 #include "common/keys.h"
+#include "data/additions.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -283,7 +284,19 @@ const FrozenShard* SnapshotService::find_frozen_shard(const SnapshotSet& set, Sh
 void SnapshotService::read_transactions(const Request& request) {
   if (const FrozenShard* frozen =
           find_frozen_shard(request.set, request.arguments.at("shard"), request.responder)) {
-    request.responder.send_bytes(encode_to_string(frozen->get_transactions()));
+    const TransactionsReply reply = frozen->get_transactions();
+    // The command of release 0.3.3 would ignore such effects, and store half of a transaction
+    // (T11).
+    if (!request.arguments.value("applies_additions", false) &&
+        std::ranges::any_of(reply.prepared_parts, [](const TransactionsReply::PreparedPart& part) {
+          return !list_added_fields(part.effects).empty();
+        })) {
+      request.responder.send_error({ErrorCode::InvalidArgument,
+                                    "the snapshot has a prepared add_to_field; use the tandemkv "
+                                    "command of release 0.4.0 or later"});
+      return;
+    }
+    request.responder.send_bytes(encode_to_string(reply));
   }
 }
 
