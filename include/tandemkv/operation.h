@@ -36,8 +36,7 @@ enum class OperationKind : std::uint8_t {
   // operations. If one of those fails, this and the earlier mutations still take effect, unless
   // `integer` is 1.
   StoreOutcome = 24,
-  AddToField =
-      25,  // As Increment without the result, so transactions need not wait for each other.
+  AddToField = 25,  // As Increment without the result, so that transactions commute.
   // Reads.
   Get = 32,            // Returns the bytes of a field, or all elements of a list.
   GetPrefix = 33,      // Returns the fields that start with `field`, in byte order.

@@ -174,11 +174,13 @@ INSTANTIATE_TEST_SUITE_P(
         OverflowCase{INT64_MIN + 10, -6, true, -7, INT64_MIN + 4, ErrorCode::InvalidArgument}));
 
 TEST_F(AdditionScenario, LoadsFieldForDecisionAfterRestartOfAllNodes) {
-  options_.settings.checkpoint_interval = 100ms;
   start_cluster_with("100");
   const std::array payers = {open_payer(), open_payer()};
   const auto [first, first_filter] = prepare_payment(payers[0], make_payment(1));
   const auto [second, second_filter] = prepare_payment(payers[1], make_payment(20));
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.request_checkpoint();
+  }
   run_for(1s);
   for (SimulatedNode& node : cluster_->get_nodes()) {
     node.stop_process(Failure::ProcessCrash);
@@ -190,6 +192,18 @@ TEST_F(AdditionScenario, LoadsFieldForDecisionAfterRestartOfAllNodes) {
   EXPECT_EQ(wait_for_reply(first).status.message, "");
   EXPECT_EQ(wait_for_reply(second).status.message, "");
   EXPECT_EQ(read_coins(), 121);
+}
+
+TEST_F(AdditionScenario, LoadsTruncatedFieldForDecision) {
+  options_.settings.large_value_bytes = 8;
+  start_cluster_with("1000000000000");
+  const auto [payment, filter] = prepare_payment(open_payer(), make_payment(1));
+  wait_for_leader().request_checkpoint();
+  run_for(500ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(wait_for_reply(payment).status.message, "");
+  EXPECT_EQ(read_coins(), 1000000000001);
 }
 
 TEST_F(AdditionScenario, ReplaysFastAdditionBesideUndecidedOne) {
