@@ -48,3 +48,5 @@ With all threads of five nodes confined to 12 cores, at 300,000 operations/s for
 
 So pinning became the default after all. The objection above, that two processes choose one core, is met by claims that all nodes of a machine
 see, and by moving a loop that waits for its core. On 8 cores the automatic choice gave 1.4 / 15.9 ms.
+
+A third of the cores then had to remain for the other threads. [The store now shares its loop's core](../storage/shared-core.md), so one core per node is enough.

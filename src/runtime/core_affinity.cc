@@ -5,6 +5,8 @@
 
 #include <fstream>
 #include <mutex>
+#include <sstream>
+#include <string>
 
 #include "common/check.h"
 
@@ -30,6 +32,19 @@ ThreadTimes read_thread_times(pid_t thread_id) {
   std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)) >> run_time_ns >>
       wait_time_ns;
   return {std::chrono::nanoseconds(run_time_ns), std::chrono::nanoseconds(wait_time_ns)};
+}
+
+std::optional<unsigned> read_thread_core(pid_t thread_id) {
+  constexpr int skipped_field_count = 36;  // Between the thread's name and its core, in proc(5).
+  std::ifstream file(fmt::format("/proc/self/task/{}/stat", thread_id));
+  std::string text;
+  std::getline(file, text);
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int index = 0; index < skipped_field_count; ++index) {
+    fields >> text;
+  }
+  unsigned core = 0;
+  return fields >> core ? std::optional(core) : std::nullopt;
 }
 
 std::vector<unsigned> list_allowed_cores(pid_t thread_id) {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <optional>
 #include <span>
 #include <thread>
 #include <vector>
@@ -18,6 +19,8 @@ struct ThreadTimes {
 
 // Since the start of a thread of this process. Both are zero if the kernel does not report them.
 ThreadTimes read_thread_times(pid_t thread_id);
+// The core on which a thread of this process has last run.
+std::optional<unsigned> read_thread_core(pid_t thread_id);
 // In ascending order. A thread_id of 0 is the calling thread.
 std::vector<unsigned> list_allowed_cores(pid_t thread_id = 0);
 // Returns false if none of cores is available, or the thread has ended.

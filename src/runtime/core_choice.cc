@@ -1,5 +1,7 @@
 #include "runtime/core_choice.h"
 
+#include <algorithm>
+
 namespace tandemkv {
 namespace {
 
@@ -13,13 +15,12 @@ constexpr std::size_t cores_per_background_core = 3;
 // to a seventh of their time, which must not reverse the choice.
 constexpr double max_run_share_to_join = 0.6;
 constexpr double max_run_share_to_stay = 0.7;
-// The loop waits while the WAL's thread runs on its core, and for the context switches.
-constexpr double loop_wait_per_wal_run_time = 1.5;
+// The loop waits while its node's other threads run on its core, and for the context switches.
+constexpr double loop_wait_per_sibling_run_time = 1.5;
 
 std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
   const double wait_share =
-      sample.loop_wait_share -
-      (sample.is_wal_on_loop_core ? loop_wait_per_wal_run_time * sample.wal_run_share : 0);
+      sample.loop_wait_share - loop_wait_per_sibling_run_time * sample.sibling_run_share;
   if (sample.loop_core && (sample.is_loop_core_new || wait_share <= max_loop_wait_share)) {
     return sample.loop_core;
   }
@@ -53,7 +54,15 @@ CoreChoice choose_cores(const MachineSample& sample) {
   const std::size_t core_count = sample.cores.size();
   const std::size_t background_count = std::min(
       pinned.background_cores.size(), core_count - std::min(core_count, sample.node_count));
-  return cores_per_background_core * background_count >= core_count ? pinned : unpinned;
+  if (cores_per_background_core * background_count >= core_count) {
+    return pinned;
+  }
+  if (!pinned.loop_core || sample.node_count > core_count) {
+    return unpinned;
+  }
+  pinned.background_cores.insert(
+      std::ranges::lower_bound(pinned.background_cores, *pinned.loop_core), *pinned.loop_core);
+  return pinned;
 }
 
 }  // namespace tandemkv

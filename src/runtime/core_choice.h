@@ -8,7 +8,8 @@ namespace tandemkv {
 struct CoreSample {
   unsigned core = 0;
   bool is_claimed = false;  // By the event loop of another node.
-  // The share of the last interval that was idle or went to background work.
+  // The share of the last interval that was idle, or went to background work or to this node's
+  // unpinned loop.
   double free_share = 1;
 };
 
@@ -16,9 +17,10 @@ struct MachineSample {
   std::vector<CoreSample> cores;  // Those that the process may use, in ascending order.
   std::size_t node_count = 1;     // Of the processes that have exactly these cores.
   std::optional<unsigned> loop_core;
-  double loop_wait_share = 0;  // Of the last interval, in which the loop waited for a core.
-  double loop_run_share = 0;   // Likewise, in which it ran.
-  double wal_run_share = 0;    // Likewise for the thread that writes the WAL.
+  double loop_wait_share = 0;    // Of the last interval, in which the loop waited for a core.
+  double loop_run_share = 0;     // Likewise, in which it ran.
+  double wal_run_share = 0;      // Likewise for the thread that writes the WAL.
+  double sibling_run_share = 0;  // Likewise for the node's other threads that may use loop_core.
   bool is_wal_on_loop_core = false;
   // In that interval, other nodes may still have had their background threads on loop_core.
   bool is_loop_core_new = false;
@@ -37,8 +39,9 @@ struct CoreChoice {
 // run_share is that of the loop and the WAL's thread together.
 bool may_share_core(double run_share, bool is_sharing);
 // Gives the event loop a core of its own if every node can have one
-// (journal/network/core-pinning.md). The WAL's thread shares it while both leave it idle often,
-// since waking a thread on another idle core costs more than a context switch.
+// (journal/network/core-pinning.md). The node's other threads also get that core if few remain.
+// The WAL's thread joins it while both leave it idle often, since waking a thread on another idle
+// core costs more than a context switch.
 CoreChoice choose_cores(const MachineSample& sample);
 
 }  // namespace tandemkv

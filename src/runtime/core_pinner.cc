@@ -11,6 +11,7 @@
 #include <numeric>
 
 #include "runtime/random_seed.h"
+#include "runtime/system_clocks.h"
 
 namespace tandemkv {
 namespace {
@@ -125,7 +126,8 @@ void CorePinner::follow_allowed_cores() {
   }
   const auto hash = static_cast<std::uint32_t>(std::hash<std::string>()(fmt::format("{}", cores)));
   first_node_number_ = (std::int64_t{hash} + 1) * CPU_SETSIZE;
-  for (std::int64_t index = 0; index < std::ssize(cores) && !node_number_; ++index) {
+  // One more than there are cores, so that all nodes notice when they are too many.
+  for (std::int64_t index = 0; index <= std::ssize(cores) && !node_number_; ++index) {
     if (claims_.add_claim(first_node_number_ + index)) {
       node_number_ = first_node_number_ + index;
     }
@@ -192,10 +194,22 @@ MachineSample CorePinner::read_sample() {
       .is_wal_on_loop_core = choice_.is_wal_on_loop_core,
       .is_loop_core_new = std::exchange(sampled_loop_core_, choice_.loop_core) != choice_.loop_core,
       .defers_move = make_random_seed() % 2 == 0};
+  const auto previous_process_time =
+      std::exchange(process_time_, read_system_clock(CLOCK_PROCESS_CPUTIME_ID));
+  if (choice_.loop_core && std::ranges::count(choice_.background_cores, *choice_.loop_core) > 0) {
+    sample.sibling_run_share =
+        (process_time_ - previous_process_time) / interval - sample.loop_run_share;
+  } else if (choice_.is_wal_on_loop_core) {
+    sample.sibling_run_share = sample.wal_run_share;
+  }
+  for (std::int64_t index = 0; index <= std::ssize(allowed_cores_); ++index) {
+    sample.node_count += claims_.is_claimed_by_other(first_node_number_ + index) ? 1 : 0;
+  }
+  // The last node to choose finds its own busy loop on the only unclaimed core.
+  const std::optional<unsigned> unpinned_loop_core =
+      choice_.loop_core ? std::nullopt : read_thread_core(loop_thread_id_);
   double stolen_share_sum = 0;
   for (const unsigned core : allowed_cores_) {
-    sample.node_count +=
-        claims_.is_claimed_by_other(first_node_number_ + std::ssize(sample.cores)) ? 1 : 0;
     const std::uint64_t free_ticks = core_ticks_[core].free_ticks - previous_ticks[core].free_ticks;
     const std::uint64_t ticks = core_ticks_[core].total_ticks - previous_ticks[core].total_ticks;
     const std::uint64_t stolen_ticks =
@@ -204,7 +218,8 @@ MachineSample CorePinner::read_sample() {
                         static_cast<double>(std::max<std::uint64_t>(ticks + stolen_ticks, 1));
     sample.cores.push_back(
         {core, core != choice_.loop_core && claims_.is_claimed_by_other(core),
-         static_cast<double>(free_ticks) / static_cast<double>(std::max<std::uint64_t>(ticks, 1))});
+         static_cast<double>(free_ticks) / static_cast<double>(std::max<std::uint64_t>(ticks, 1)) +
+             (core == unpinned_loop_core ? sample.loop_run_share : 0)});
   }
   stolen_share_ = stolen_share_sum / static_cast<double>(allowed_cores_.size());
   return sample;

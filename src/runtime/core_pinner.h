@@ -62,6 +62,7 @@ class CorePinner {
   std::optional<unsigned> sampled_loop_core_;
   ThreadTimes loop_times_;
   ThreadTimes wal_times_;
+  std::chrono::microseconds process_time_{};
   std::map<unsigned, CoreTicks> core_ticks_;
   std::atomic<double> stolen_share_ = 0;
   // It only sleeps, and is never pinned, so its cores are those that a cpuset or taskset allows.

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "runtime/background_gate.h"
 #include "runtime/file_operations.h"
 #include "runtime/random_seed.h"
 
@@ -36,6 +37,8 @@ std::uint64_t count_file_bytes(const fs::path& directory, std::int64_t& file_cou
   std::error_code error;
   for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
+    constexpr std::size_t units_per_file = 32;
+    yield_if_due(units_per_file);
     if (struct stat file = {}; entry->path().filename() != reserve_file_name &&
                                ::stat(entry->path().c_str(), &file) == 0) {
       byte_count += file.st_size;
@@ -112,21 +115,22 @@ dev_t get_device(const fs::path& directory) {
 
 }  // namespace
 
-FileSystems open_file_systems(const fs::path& data_directory) {
+FileSystems open_file_systems(const fs::path& data_directory, BackgroundGate* gate) {
   const fs::path wal = data_directory / "wal";
   const fs::path store = data_directory / "store";
   const auto get_reserve_directory = [&](const fs::path& directory) {
     return get_device(directory) == get_device(data_directory) ? data_directory : directory;
   };
   if (get_device(wal) == get_device(store)) {
-    const auto space = std::make_shared<DiskSpace>(get_reserve_directory(store), wal, store);
+    const auto space = std::make_shared<DiskSpace>(get_reserve_directory(store), wal, store, gate);
     return {space, space};
   }
-  return {std::make_shared<DiskSpace>(get_reserve_directory(wal), wal, fs::path()),
-          std::make_shared<DiskSpace>(get_reserve_directory(store), fs::path(), store)};
+  return {std::make_shared<DiskSpace>(get_reserve_directory(wal), wal, fs::path(), gate),
+          std::make_shared<DiskSpace>(get_reserve_directory(store), fs::path(), store, gate)};
 }
 
-DiskSpace::DiskSpace(const fs::path& directory, fs::path wal_directory, fs::path store_directory)
+DiskSpace::DiskSpace(const fs::path& directory, fs::path wal_directory, fs::path store_directory,
+                     BackgroundGate* gate)
     : directory_(directory),
       wal_directory_(std::move(wal_directory)),
       store_directory_(std::move(store_directory)),
@@ -134,7 +138,12 @@ DiskSpace::DiskSpace(const fs::path& directory, fs::path wal_directory, fs::path
           ::open((directory / reserve_file_name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)),
       reserve_bytes_(measure_reserve(reserve_file_)) {
   measure_budget();
-  thread_ = std::jthread([this](const std::stop_token& stop) { run_measurements(stop); });
+  thread_ = std::jthread([this, gate](const std::stop_token& stop) {
+    if (gate != nullptr) {
+      gate->attach_thread();
+    }
+    run_measurements(stop);
+  });
 }
 
 DiskBudget DiskSpace::get_budget() const {

@@ -12,6 +12,8 @@
 
 namespace tandemkv {
 
+class BackgroundGate;
+
 // The eighths of the reserve file that a kind of write must leave to more important ones.
 enum class SpacePriority : std::uint8_t { Batch = 4, Compaction = 2, WalSegment = 1, Metadata = 0 };
 
@@ -20,9 +22,9 @@ enum class SpacePriority : std::uint8_t { Batch = 4, Compaction = 2, WalSegment 
 class DiskSpace {
  public:
   // The reserve file is in directory. The other two are empty unless they are on its file system,
-  // and need not exist yet.
+  // and need not exist yet. gate, if set, must outlive this.
   DiskSpace(const std::filesystem::path& directory, std::filesystem::path wal_directory,
-            std::filesystem::path store_directory);
+            std::filesystem::path store_directory, BackgroundGate* gate = nullptr);
 
   // The latest measurement, which is more frequent the fuller the disk is. Does no I/O.
   [[nodiscard]] DiskBudget get_budget() const;
@@ -71,7 +73,8 @@ struct FileSystems {
 };
 
 // Blocks.
-FileSystems open_file_systems(const std::filesystem::path& data_directory);
+FileSystems open_file_systems(const std::filesystem::path& data_directory,
+                              BackgroundGate* gate = nullptr);
 
 // Call after ENOSPC, before the next attempt. space may be null.
 void wait_for_disk_space(DiskSpace* space, SpacePriority priority);

@@ -108,6 +108,7 @@ void EventLoop::run_iteration(Duration timeout) {
   for (IoHook* hook : io_hooks_) {
     hook->flush_output();
   }
+  gate_.grant_due_slice();
 }
 
 void EventLoop::run_until_stopped() {
@@ -166,7 +167,7 @@ int EventLoop::wait_for_events(Instant deadline) {
     return collect_events(std::max(deadline, now) - now);
   }
   const Instant poll_deadline = std::min(deadline, now + polling_policy_.choose_poll_duration(now));
-  while (now < poll_deadline) {
+  while (now < poll_deadline && !gate_.has_parked_threads()) {
     const int event_count = collect_events(Duration::zero());
     if (event_count > 0 || state_.load() == State::Notified) {
       return event_count;
@@ -188,7 +189,11 @@ int EventLoop::sleep_until(Instant deadline, Instant now) {
     ::timerfd_settime(timer_.get_number(), 0, &setting, nullptr);
     timer_deadline_ = deadline;
   }
-  return collect_events(timer_deadline_ == deadline ? std::nullopt : std::optional(deadline - now));
+  gate_.begin_wait(deadline - now);
+  const int event_count =
+      collect_events(timer_deadline_ == deadline ? std::nullopt : std::optional(deadline - now));
+  gate_.end_wait();
+  return event_count;
 }
 
 int EventLoop::collect_events(std::optional<Duration> timeout) {

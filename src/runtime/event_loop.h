@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "runtime/background_gate.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/polling_policy.h"
 
@@ -58,6 +59,9 @@ class EventLoop final : public Clock {
 
   // The total time for which the loop has had nothing to do, whether it polled or slept.
   [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
+
+  // Thread-safe.
+  [[nodiscard]] BackgroundGate& get_background_gate() { return gate_; }
 
   // hook runs in every iteration and returns the latest time for the next one, or Instant::max().
   // Not callable from a hook.
@@ -108,6 +112,7 @@ class EventLoop final : public Clock {
 
   PollingPolicy polling_policy_;
   FileDescriptor epoll_;
+  BackgroundGate gate_{epoll_.get_number()};
   FileDescriptor wake_event_;
   FileDescriptor timer_;
   Instant timer_deadline_;  // For which timer_ is set, if it is.

@@ -1,9 +1,6 @@
 #include "runtime/worker_pool.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <utility>
 
@@ -11,38 +8,13 @@
 #include "runtime/event_loop.h"
 
 namespace tandemkv {
-namespace {
-
-// A failure costs only latency.
-void shorten_thread_slice() {
-  SchedulingAttributes attributes = read_thread_scheduling();
-  if (attributes.policy == SCHED_OTHER && attributes.slice_ns > foreground_slice_ns) {
-    attributes.slice_ns = foreground_slice_ns;
-    syscall(SYS_sched_setattr, 0, &attributes, 0);
-  }
-}
-
-}  // namespace
-
-SchedulingAttributes read_thread_scheduling() {
-  SchedulingAttributes attributes;
-  syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0);
-  return attributes;
-}
-
-void set_thread_nice_value(int nice_value) {
-  const auto thread_id = static_cast<id_t>(gettid());
-  if (getpriority(PRIO_PROCESS, thread_id) < nice_value) {
-    setpriority(PRIO_PROCESS, thread_id, nice_value);
-  }
-}
 
 WorkerPool::WorkerPool(EventLoop& loop, const char* thread_name, std::size_t max_thread_count,
-                       int nice_value, std::size_t max_result_bytes)
+                       ThreadPriority priority, std::size_t max_result_bytes)
     : loop_(loop),
       thread_name_(thread_name),
       max_thread_count_(max_thread_count),
-      nice_value_(nice_value),
+      priority_(priority),
       max_result_bytes_(max_result_bytes) {}
 
 WorkerPool::~WorkerPool() {
@@ -98,10 +70,10 @@ void WorkerPool::wake_thread(std::unique_lock<std::mutex>& lock) {
 
 void WorkerPool::run_tasks() {
   pthread_setname_np(pthread_self(), thread_name_);
-  if (nice_value_ > 0) {
-    set_thread_nice_value(nice_value_);
+  if (priority_ == ThreadPriority::Background) {
+    loop_.get_background_gate().attach_thread();
   } else {
-    shorten_thread_slice();
+    set_thread_priority(priority_);
   }
   std::unique_lock lock(mutex_);
   is_wake_up_pending_ = false;

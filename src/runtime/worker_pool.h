@@ -10,41 +10,20 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/thread_scheduling.h"
+
 namespace tandemkv {
 
 class EventLoop;
 
-// The nice value of work that no request waits for. It gets a tenth of a core that a busy event
-// loop also uses; at 19 it would get 1.5%, and checkpoints would fall behind without bound.
-inline constexpr int background_nice_value = 10;
-
-// Lowers the CPU priority of the calling thread to at most that of nice_value.
-void set_thread_nice_value(int nice_value);
-
-// The time slice of a thread that requests wait for. From Linux 6.12 on, such a thread preempts one
-// with a longer slice when it wakes. Otherwise it waits for up to 3 ms, whatever the nice values.
-inline constexpr std::uint64_t foreground_slice_ns = 100'000;
-
-// sched_attr of the kernel, which glibc declares only from version 2.41 on.
-struct SchedulingAttributes {
-  std::uint32_t size = sizeof(SchedulingAttributes);
-  std::uint32_t policy = 0;
-  std::uint64_t flags = 0;
-  std::int32_t nice_value = 0;
-  std::uint32_t priority = 0;
-  std::uint64_t slice_ns = 0;  // 0 before Linux 6.12.
-  std::uint64_t deadline_ns = 0;
-  std::uint64_t period_ns = 0;
-};
-SchedulingAttributes read_thread_scheduling();
-
 // Runs blocking jobs beside an event loop. Threads start on demand. With one thread, jobs and
-// their completions run in the order of submission. Threads with a nice_value of 0 get
-// foreground_slice_ns.
+// their completions run in the order of submission. Background threads are attached to the loop's
+// BackgroundGate.
 class WorkerPool {
  public:
   WorkerPool(EventLoop& loop, const char* thread_name, std::size_t max_thread_count,
-             int nice_value = 0, std::size_t max_result_bytes = SIZE_MAX);
+             ThreadPriority priority = ThreadPriority::Foreground,
+             std::size_t max_result_bytes = SIZE_MAX);
   // Waits for running jobs and drops the others. No completion runs afterwards.
   ~WorkerPool();
 
@@ -74,7 +53,7 @@ class WorkerPool {
   EventLoop& loop_;
   const char* const thread_name_;
   const std::size_t max_thread_count_;
-  const int nice_value_;
+  const ThreadPriority priority_;
   const std::size_t max_result_bytes_;
   // Read and written on the loop's thread, by completions that may outlive the pool.
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "common/yield_point.h"
+
 #ifdef TANDEMKV_USES_MIMALLOC
 #include <mimalloc.h>
 #endif
@@ -32,6 +34,7 @@ void add_region([[maybe_unused]] std::size_t byte_count) {
   ::madvise(region, byte_count, MADV_HUGEPAGE);
   // One write per page, since MADV_POPULATE_WRITE would block the loop's own mmap calls.
   for (std::size_t offset = 0; offset < byte_count; offset += 4 * kibibyte) {
+    yield_for_bytes(4 * kibibyte);
     static_cast<volatile char*>(region)[offset] = 0;
   }
   mi_manage_os_memory(region, byte_count, /*is_committed=*/true, /*is_large=*/true,
@@ -60,7 +63,7 @@ HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
                      ? 0
                      : std::min((settings.cache_bytes + settings.retained_log_bytes) / 4 * 5,
                                 max_reserve_bytes)),
-      worker_(loop, "heap-reserve", 1, background_nice_value) {
+      worker_(loop, "heap-reserve", 1, ThreadPriority::Background) {
   if (max_bytes_ > 0) {
     retain_freed_memory();
   }

@@ -20,6 +20,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/random_seed.h"
 #include "runtime/system_clocks.h"
+#include "runtime/thread_scheduling.h"
 #include "server/clock_synchronization.h"
 #include "server/data_directory.h"
 #include "server/founder_lookup.h"
@@ -63,7 +64,7 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   }
   spdlog::info("data directory {}, runtime marker {}", options.data_directory.native(),
                marker_path->native());
-  FileSystems file_systems = open_file_systems(options.data_directory);
+  FileSystems file_systems = open_file_systems(options.data_directory, &loop.get_background_gate());
   const MemoryPlan plan(config.settings);
   auto store = open_table_store({.directory = options.data_directory / "store",
                                  .can_quarantine_corrupt_store = config.replica_count > 1,
@@ -250,6 +251,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   }
   // Only now, since the threads of recovery would inherit the loop's core.
   CorePinner core_pinner(options.loop_core, wal_commit_thread_name);
+  set_thread_priority(ThreadPriority::EventLoop);
   (*node)->get_fitness_monitor().set_loop_time_source([&] {
     return LoopTimes{loop.get_idle_time(), read_system_clock(CLOCK_THREAD_CPUTIME_ID),
                      core_pinner.get_stolen_share()};

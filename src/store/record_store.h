@@ -99,6 +99,9 @@ class RecordStore {
   virtual void write_batch(StoreBatch batch, std::function<void()> callback) = 0;
   // While this is set, the store ignores StoreBatch::write_duration.
   virtual void set_urgent(bool /*is_urgent*/) {}
+  // From 0 to 1, as a late checkpoint nears the point at which it slows down writers. The store's
+  // minimum share of a core that it shares with the event loop follows it.
+  virtual void set_backlog_ratio(double /*ratio*/) {}
   // Freezes range after all earlier batches and before all later ones.
   virtual void open_snapshot(KeyRange range, SnapshotCallback callback) = 0;
   // Replaces every file, so that none has a value that the earlier batches have overwritten or

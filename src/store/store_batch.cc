@@ -12,6 +12,7 @@
 #include <tuple>
 
 #include "common/check.h"
+#include "common/yield_point.h"
 #include "store/table_format.h"
 #include "wire/codec.h"
 
@@ -34,6 +35,7 @@ class PairReader {
     return input_.size() - decoder_.get_remainder().size();
   }
   StorePair read_pair() {
+    yield_if_due();
     constexpr std::size_t distance_bytes = 4096;
     const std::size_t offset = get_offset();
     const std::size_t end = std::min(offset + distance_bytes, input_.size());
@@ -137,6 +139,7 @@ void BatchSorter::sort_group() {
   }
   sorted_pairs_.clear();
   for (ranges_ = {{items_, shared_bytes_}}; !ranges_.empty();) {
+    yield_if_due();
     const Range range = ranges_.back();
     ranges_.pop_back();
     if (range.items.size() == 1) {
@@ -149,6 +152,7 @@ void BatchSorter::sort_group() {
 
 void BatchSorter::split_range(Range range) {
   for (Item& item : range.items) {
+    yield_if_due();
     const std::string_view bytes = pairs_[item.pair_index].key.substr(range.depth);
     std::uint64_t digit = 0;
     if (bytes.size() >= digit_bytes) {
@@ -200,6 +204,7 @@ void BatchSorter::sort_items(std::span<Item> items) {
     if (get_byte(varying_bits) == 0) {
       return;
     }
+    yield_if_due(items.size() / 8);
     std::array<std::uint32_t, 256> offsets{};
     for (const Item& item : source) {
       ++offsets[get_byte(item)];

@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "common/config.h"
+#include "common/yield_point.h"
 #include "wal/wal_reader.h"
 #include "wire/frame.h"
 
@@ -265,6 +266,7 @@ void SegmentedWal::read_slice(const WalBoundary& start, std::size_t max_bytes,
         break;
       }
       slice->frames.append_bytes(*batch);
+      yield_for_bytes(batch->size());
       byte_count += get_fragment_bytes(batch->size(), disk.get_block_bytes());
     }
     slice->end = reader.get_end();

@@ -65,6 +65,7 @@ void CheckpointPacer::set_disk_limits(DiskCondition condition, std::uint64_t max
 
 void CheckpointPacer::run_timers() {
   cache_.check_consistency();
+  store_.set_backlog_ratio(is_store_urgent_ ? 1 : get_lag_ratio() / max_paced_ratio);
   // Below a fifth of the cache, no share would have an effect.
   if (std::cmp_less_equal(cache_.replay_bytes, memory_budget_.get_cache_limit() / 5)) {
     largest_replica_share_ = 1;
@@ -216,11 +217,12 @@ double CheckpointPacer::get_memory_ratio() const {
                   1 - free_ratio * (1 - max_unlimited_ratio) / (1 - max_unlimited_dirty_ratio));
 }
 
-bool CheckpointPacer::is_keeping_up() const {
-  return std::max(get_backlog_ratio(), get_ratio(cache_.dirty_bytes, get_max_memory_bytes())) <
-             max_paced_ratio &&
-         get_ratio(get_wal_lag_bytes(), get_max_cycle_bytes()) < max_paced_ratio;
+double CheckpointPacer::get_lag_ratio() const {
+  return std::max({get_backlog_ratio(), get_ratio(cache_.dirty_bytes, get_max_memory_bytes()),
+                   get_ratio(get_wal_lag_bytes(), get_max_cycle_bytes())});
 }
+
+bool CheckpointPacer::is_keeping_up() const { return get_lag_ratio() < max_paced_ratio; }
 
 // A checkpoint itself repeats the pending entries in the WAL.
 std::uint64_t CheckpointPacer::get_max_wal_lag_bytes() const {

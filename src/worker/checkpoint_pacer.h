@@ -61,6 +61,7 @@ class CheckpointPacer {
   [[nodiscard]] double project_replay_bytes(std::int64_t passed_replay_bytes) const;
   [[nodiscard]] bool needs_memory() const;
   [[nodiscard]] std::size_t get_max_memory_bytes() const;
+  [[nodiscard]] double get_lag_ratio() const;
   [[nodiscard]] double get_memory_ratio() const;
   [[nodiscard]] bool is_keeping_up() const;
   [[nodiscard]] std::uint64_t get_max_wal_lag_bytes() const;

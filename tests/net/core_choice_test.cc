@@ -46,13 +46,13 @@ TEST(CoreChoiceTest, WalThreadSharesTheLoopCoreOnlyWhileItIsOftenIdle) {
   }
 }
 
-TEST(CoreChoiceTest, WaitForItsOwnWalThreadMovesNoLoop) {
+TEST(CoreChoiceTest, WaitForItsOwnThreadsMovesNoLoop) {
   MachineSample sample = make_idle_machine(3, 1);
   sample.loop_core = 1;
   sample.wal_run_share = 0.15;
   sample.loop_wait_share = 0.2;
   EXPECT_EQ(choose_cores(sample).loop_core, 0);
-  sample.is_wal_on_loop_core = true;
+  sample.sibling_run_share = sample.wal_run_share;
   EXPECT_EQ(choose_cores(sample).loop_core, 1);
   sample.loop_wait_share = 0.4;
   EXPECT_EQ(choose_cores(sample).loop_core, 0);
@@ -84,17 +84,30 @@ TEST(CoreChoiceTest, StaysPinnedAtModerateWaitIfNoCoreIsFree) {
   EXPECT_EQ(choose_cores(sample).loop_core, 1);
 }
 
-TEST(CoreChoiceTest, PinsNothingUnlessAThirdOfTheCoresRemains) {
+TEST(CoreChoiceTest, SharesTheLoopCoreUnlessAThirdOfTheCoresRemains) {
   EXPECT_EQ(choose_cores(make_idle_machine(2, 1)), (CoreChoice{0, {1}}));
-  EXPECT_EQ(choose_cores(make_idle_machine(8, 5)).loop_core, 0);
-  EXPECT_EQ(choose_cores(make_idle_machine(8, 6)).loop_core, std::nullopt);
-  EXPECT_EQ(choose_cores(make_idle_machine(1, 1)), (CoreChoice{std::nullopt, {0}}));
+  EXPECT_EQ(choose_cores(make_idle_machine(8, 5)), (CoreChoice{0, {1, 2, 3, 4, 5, 6, 7}}));
+  EXPECT_EQ(choose_cores(make_idle_machine(8, 6)), (CoreChoice{0, {0, 1, 2, 3, 4, 5, 6, 7}}));
+  EXPECT_EQ(choose_cores(make_idle_machine(1, 1)), (CoreChoice{0, {0}}));
 
   // Nodes with other sets of cores have claimed most of these.
   MachineSample sample = make_idle_machine(4, 1);
   sample.loop_core = 3;
   sample.cores[0].is_claimed = sample.cores[1].is_claimed = true;
-  EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2, 3}}));
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{3, {2, 3}}));
+}
+
+TEST(CoreChoiceTest, FiveNodesOnFiveCoresTakeOneEach) {
+  MachineSample sample = make_idle_machine(5, 5);
+  for (CoreSample& core : sample.cores) {
+    EXPECT_EQ(choose_cores(sample).loop_core, core.core);
+    core.is_claimed = true;
+  }
+  sample.loop_core = 2;
+  sample.cores[2].is_claimed = false;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{2, {2}}));
+  sample.node_count = 6;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2, 3, 4}}));
 }
 
 TEST(MachineClaimsTest, GivesANumberToOneObjectAtATime) {

@@ -11,6 +11,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(CoreAffinityTest, ReadsTheCoreOfAThread) {
+  std::jthread([] {
+    ::pthread_setname_np(::pthread_self(), "a) b");
+    for (const unsigned core : list_allowed_cores()) {
+      ASSERT_TRUE(pin_thread(core).is_ok());
+      EXPECT_EQ(read_thread_core(::gettid()), core);
+    }
+  }).join();
+}
+
 TEST(CorePinnerTest, FollowsTheStolenTimeOfAFixedCore) {
   const TemporaryDirectory directory(memory_directory);
   const std::filesystem::path statistics_path = directory.get_path() / "stat";

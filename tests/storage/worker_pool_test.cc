@@ -23,7 +23,7 @@ TEST_P(WorkerPoolTest, StartsNoJobWhileResultsFillLimitAndCompletesAllJobs) {
   EventLoop loop;
   std::atomic<std::size_t> started_count = 0;
   std::size_t completed_count = 0;
-  WorkerPool pool(loop, "test", thread_count, 0, max_result_bytes);
+  WorkerPool pool(loop, "test", thread_count, ThreadPriority::Foreground, max_result_bytes);
   for (std::size_t index = 0; index < job_count; ++index) {
     pool.submit_sized_job(
         [&] {
@@ -47,17 +47,22 @@ TEST(WorkerPoolSchedulingTest, ShortensSliceOfForegroundThreadsOnly) {
   if (default_slice_ns == 0) {
     GTEST_SKIP() << "the kernel has no per-thread time slice";
   }
-  const auto get_slice_ns = [](int nice_value) {
+  const auto get_slice_ns = [](ThreadPriority priority) {
     EventLoop loop;
-    WorkerPool pool(loop, "test", 1, nice_value);
+    WorkerPool pool(loop, "test", 1, priority);
     std::uint64_t slice_ns = 0;
     pool.submit_job([&] { slice_ns = read_thread_scheduling().slice_ns; },
                     [&] { loop.request_stop(); });
     loop.run_until_stopped();
     return slice_ns;
   };
-  EXPECT_EQ(get_slice_ns(0), foreground_slice_ns);
-  EXPECT_EQ(get_slice_ns(background_nice_value), default_slice_ns);
+  // The threads of a node inherit the slice of its loop.
+  std::jthread([&] {
+    set_thread_priority(ThreadPriority::EventLoop);
+    EXPECT_EQ(read_thread_scheduling().slice_ns, event_loop_slice_ns);
+    EXPECT_EQ(get_slice_ns(ThreadPriority::Foreground), foreground_slice_ns);
+    EXPECT_EQ(get_slice_ns(ThreadPriority::Background), default_slice_ns);
+  }).join();
 }
 
 // The second size exceeds max_result_bytes by itself.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/instrumentation.h"
+#include "common/yield_point.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -53,7 +54,9 @@ bool DeferredPairs::append_pairs(ByteBuffer& pairs, std::size_t max_bytes) {
     if (pairs.get_size() >= max_bytes) {
       return false;
     }
+    const std::size_t old_size = pairs.get_size();
     append_effect(items_[opened_count_ - 1].generation_prefix, pairs);
+    yield_for_bytes(pairs.get_size() - old_size);
   }
   return true;
 }

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "common/yield_point.h"
 #include "runtime/file_operations.h"
 
 namespace tandemkv {
@@ -23,6 +24,7 @@ class PosixFile final : public StoreFile {
   explicit PosixFile(FileDescriptor file) : file_(std::move(file)) {}
 
   std::error_code read_bytes(std::uint64_t offset, std::span<char>& buffer) override {
+    yield_before_long_step();
     const ssize_t byte_count = TEMP_FAILURE_RETRY(
         pread(file_.get_number(), buffer.data(), buffer.size(), static_cast<off_t>(offset)));
     buffer = buffer.first(std::max<ssize_t>(byte_count, 0));
@@ -31,6 +33,7 @@ class PosixFile final : public StoreFile {
 
   std::error_code write_bytes(std::uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
+      yield_before_long_step();
       const ssize_t byte_count = TEMP_FAILURE_RETRY(
           pwrite(file_.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
       if (byte_count < 0) {
@@ -64,6 +67,7 @@ class PosixDirectory final : public StoreDirectory {
 
   std::error_code open_file(const std::string& name, FileMode mode,
                             std::unique_ptr<StoreFile>& file) override {
+    yield_before_long_step();
     const bool is_read = mode == FileMode::Read || mode == FileMode::DirectRead;
     FileDescriptor opened = open_storage_file(lock_.get_number(), name.c_str(),
                                               is_read ? O_RDONLY : O_WRONLY | O_CREAT);
@@ -84,6 +88,7 @@ class PosixDirectory final : public StoreDirectory {
   }
 
   std::error_code remove_file(const std::string& name) override {
+    yield_before_long_step();
     const std::error_code error = get_error(unlinkat(lock_.get_number(), name.c_str(), 0));
     if (disk_space_ != nullptr) {
       disk_space_->reserve_freed_space();

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "runtime/event_loop.h"
 #include "runtime/file_operations.h"
 #include "runtime/worker_pool.h"
 #include "store/posix/store_opening.h"
@@ -27,8 +28,9 @@ class TableStore final : public RecordStore {
       : RecordStore(store->catalog.get_highest_generation()),
         loop_(loop),
         store_(std::move(store)),
-        load_workers_(loop, "store-load", load_concurrency, 0, options.max_loaded_bytes),
-        scan_worker_(loop, "store-scan", 1, background_nice_value) {
+        load_workers_(loop, "store-load", load_concurrency, ThreadPriority::Foreground,
+                      options.max_loaded_bytes),
+        scan_worker_(loop, "store-scan", 1, ThreadPriority::Background) {
     if (!options.defers_writing) {
       start_write_threads();
     }
@@ -97,6 +99,9 @@ class TableStore final : public RecordStore {
   }
 
   void set_urgent(bool is_urgent) override { write_threads_->set_urgent(is_urgent); }
+  void set_backlog_ratio(double ratio) override {
+    loop_.get_background_gate().set_backlog_ratio(ratio);
+  }
 
   void write_batch(StoreBatch batch, std::function<void()> callback) override {
     store_->has_lost_contents &= batch.pairs.is_empty();
@@ -127,7 +132,8 @@ class TableStore final : public RecordStore {
  private:
   void start_write_threads() {
     write_threads_ = std::make_unique<WriteThreads>(
-        *store_, [this](const std::string& group, const Status& error) {
+        *store_, loop_.get_background_gate(),
+        [this](const std::string& group, const Status& error) {
           post_callback([this, group, error] { report_read(group, error); });
         });
   }

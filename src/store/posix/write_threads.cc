@@ -6,7 +6,6 @@
 #include <cmath>
 #include <utility>
 
-#include "runtime/worker_pool.h"
 #include "store/tables/index_preloader.h"
 
 namespace tandemkv {
@@ -36,8 +35,9 @@ constexpr std::chrono::seconds max_damage_retry_delay = 10min;
 
 }  // namespace
 
-WriteThreads::WriteThreads(OpenedStore& store, DamageCallback handle_damage)
+WriteThreads::WriteThreads(OpenedStore& store, BackgroundGate& gate, DamageCallback handle_damage)
     : store_(store),
+      gate_(gate),
       handle_damage_(std::move(handle_damage)),
       batch_writer_(store, [this](std::size_t byte_count) { pace_batch(byte_count); }),
       merger_(store,
@@ -86,7 +86,7 @@ void WriteThreads::rewrite_files(std::function<void()> callback) {
 
 void WriteThreads::run_batches() {
   pthread_setname_np(pthread_self(), "store-write");
-  set_thread_nice_value(background_nice_value);
+  gate_.attach_thread();
   while (Job* const job = wait_for_job()) {
     StoreBatch& batch = job->batch;
     const Time end_time = steady_clock::now() + batch.write_duration;
@@ -232,7 +232,7 @@ void WriteThreads::pace_merge(std::size_t byte_count, double min_pressure, Secon
 
 void WriteThreads::run_merges() {
   pthread_setname_np(pthread_self(), "store-merge");
-  set_thread_nice_value(background_nice_value);
+  gate_.attach_thread();
   IndexPreloader preloader(store_);
   while (!store_.files.is_closing) {
     const std::uint64_t store_bytes = count_store_bytes(*store_.catalog.get_groups());

@@ -10,6 +10,7 @@
 #include <string>
 #include <thread>
 
+#include "runtime/background_gate.h"
 #include "store/posix/congestion_pause.h"
 #include "store/tables/batch_writer.h"
 #include "store/tables/table_merger.h"
@@ -24,7 +25,7 @@ class WriteThreads {
   using DamageCallback = std::function<void(const std::string& group, const Status& error)>;
 
   // handle_damage is called in a thread, after a merge could not read a table.
-  WriteThreads(OpenedStore& store, DamageCallback handle_damage);
+  WriteThreads(OpenedStore& store, BackgroundGate& gate, DamageCallback handle_damage);
   // Interrupts the work in progress, and drops the rest.
   ~WriteThreads();
 
@@ -68,6 +69,7 @@ class WriteThreads {
   void sleep_for(std::unique_lock<std::mutex>& lock, Seconds duration, const auto& is_hurried);
 
   OpenedStore& store_;
+  BackgroundGate& gate_;
   const DamageCallback handle_damage_;
   BatchWriter batch_writer_;
   TableMerger merger_;

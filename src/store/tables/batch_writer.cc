@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "common/prefetch.h"
+#include "common/yield_point.h"
 
 namespace tandemkv {
 namespace {
@@ -136,6 +137,7 @@ void BatchWriter::update_samples(const KeyGroup& group, const GroupSamples& samp
   const bool has_few_keys = key_count < sample_count;
   replacements.reserve(std::min(key_count, sample_count));
   for (const Table* table : has_few_keys ? std::span<const Table*>() : tables) {
+    yield_if_due(table->samples.size());
     for (const Sample sample : table->samples) {
       replacements[sample] = sample;
     }
@@ -146,6 +148,7 @@ void BatchWriter::update_samples(const KeyGroup& group, const GroupSamples& samp
   for (const auto& [keys, replacement] : {std::pair(&samples.written, overwritten_sample),
                                           std::pair(&samples.deleted, deleted_sample)}) {
     for (const Sample sample : *keys) {
+      yield_if_due();
       if (has_few_keys || replacements.contains(sample)) {
         replacements[sample] = replacement;
       }
@@ -157,6 +160,7 @@ void BatchWriter::update_samples(const KeyGroup& group, const GroupSamples& samp
   };
   TableInfo updated;
   for (const TableInfo* table : tables) {
+    yield_if_due(table->samples.size());
     updated = *table;
     std::ranges::transform(table->samples, updated.samples.begin(), get_replacement);
     std::ranges::transform(table->record_samples, updated.record_samples.begin(), get_replacement);

@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/yield_point.h"
 
 namespace tandemkv {
 namespace {
@@ -87,6 +88,7 @@ FileNumber FileWriter::start_file(bool has_copy, std::uint64_t expected_bytes) {
 }
 
 BlockHandle FileWriter::append_block(std::string_view contents, BlockCompressor* compressor) {
+  yield_for_bytes(contents.size());
   const std::string_view stored =
       compressor != nullptr ? compressor->compress_block(contents) : contents;
   return copy_block(stored, {.decompressed_bytes = static_cast<std::uint32_t>(
@@ -195,6 +197,7 @@ Result<std::string_view> FileReader::read_block(const BlockHandle& block,
 
 Result<std::string_view> FileReader::read_stored_block(const BlockHandle& block,
                                                        std::uint64_t readahead_end) {
+  yield_for_bytes(block.byte_count);
   Result<std::string_view> stored = read_from_current_file(block, readahead_end);
   if (stored.is_ok() || !has_copy_) {
     return stored;

@@ -6,6 +6,8 @@
 #include <span>
 #include <utility>
 
+#include "common/yield_point.h"
+
 namespace tandemkv {
 namespace {
 
@@ -60,6 +62,7 @@ struct SpaceEstimate {
 // The slices of a table get equal parts of it.
 SpaceEstimate estimate_space(std::span<const Slice> slices) {
   SpaceEstimate space;
+  yield_if_due(slices.size());
   for (const Slice& slice : slices) {
     const Table& table = *slice.table;
     const auto total = static_cast<double>(table.count_bytes());
@@ -118,6 +121,7 @@ std::vector<Interval> list_intervals(const KeyGroup& group) {
   }
   for (const auto& run : group.runs) {
     for (const Slice& slice : run->slices) {
+      yield_if_due();
       const auto later = std::span(intervals).subspan(find_interval(intervals, slice.first_key));
       const std::span overlapped(
           later.begin(), std::ranges::lower_bound(later, std::string_view(slice.end_key), {},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/yield_point.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -68,6 +69,7 @@ void RunCursor::decode_entry() {
 void RunCursor::advance_entry() {
   is_valid_ = false;
   while (!is_valid_ && (!remaining_entries_.empty() || open_next_block())) {
+    yield_if_due();
     decode_entry();
     if (is_last_block_ && get_key() >= end_) {
       remaining_entries_ = {};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/yield_point.h"
+
 namespace tandemkv {
 namespace {
 
@@ -50,6 +52,7 @@ std::vector<std::shared_ptr<const Table>> StoreCatalog::list_tables_before(
 bool StoreCatalog::write_state() {
   CatalogEdit state{++sequence_, files_.next_file, highest_generation_};
   for (const auto& [file, table] : tables_) {
+    yield_if_due(table->samples.size());
     state.tables.push_back(*table);
   }
   for (const auto& group : *groups_) {
@@ -92,6 +95,7 @@ void StoreCatalog::apply_edit(const CatalogEdit& edit) {
   }
   std::vector<const Table*> new_tables;
   for (const TableInfo& info : edit.tables) {
+    yield_if_due(info.samples.size());
     if (std::shared_ptr<Table>& table = tables_[info.file]; table == nullptr) {
       table = std::make_shared<Table>(info);
       new_tables.push_back(table.get());

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/keys.h"
+#include "common/yield_point.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -59,6 +60,7 @@ void TableWriter::add_stored_value(std::string_view key, std::string_view stored
 }
 
 std::size_t TableWriter::start_entry(std::string_view key, std::size_t value_bytes) {
+  yield_for_bytes(value_bytes);
   const std::string_view last_key = last_key_.get_view();
   const std::size_t shared_bytes = count_shared_bytes(key, last_key);
   if (is_empty()) [[unlikely]] {

@@ -178,7 +178,7 @@ class PosixWalDisk final : public WalDisk {
         disk_space_(options.disk_space),
         commit_worker_(loop, wal_commit_thread_name, 1),
         maintenance_worker_(loop, "wal-segments", 1),
-        read_worker_(loop, "wal-read", 1, background_nice_value) {}
+        read_worker_(loop, "wal-read", 1, ThreadPriority::Background) {}
   ~PosixWalDisk() override { is_closing_ = true; }
 
   [[nodiscard]] std::uint32_t get_block_bytes() const override { return block_bytes; }

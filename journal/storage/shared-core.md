@@ -1,0 +1,57 @@
+# One core per node
+
+Model-labelled. Linux 7.3 with a tick of 4 ms, on a 32-vCPU VM.
+
+## Problem
+
+Five pinned loops needed eight cores. On the loop's core, a store thread at nice 10 gets a tenth of the time, but in pieces of a whole tick:
+once the kernel has picked it, it runs until the next one. With five nodes on five cores at 80,000 operations/s, a trace of the scheduler
+showed the loops runnable behind their own background threads, for more than 1 ms at a stretch, in 1.3% of the time. That alone exceeds a p99.
+
+## Options
+
+A probe has a loop with Poisson arrivals of 20 µs each, and a background thread that always has work, on one core. One run of 1.2 s each.
+Cells give the p99 in µs, and the background's share of the core.
+
+| Design | 50% load | 75% load | Share at 110% load |
+|---|---|---|---|
+| No background work | 441 (a sleeping vCPU wakes slowly) | 256 | |
+| Nice 10, as before | 4,265; 41% | 4,682; 21% | 10% |
+| The same, and the loop has a time slice of 100 µs | 3,178; 40% | 3,685; 21% | 10% |
+| `SCHED_IDLE` | 105; 39% | 243; 16% | 0.4% |
+| `sched_yield` every 20 µs | 116; 32% | 238; 14% | 0.5% |
+| The same, with a time slice of 100 µs | 121; 33% | 239; 16% | 2.6% |
+| Slices of 20 µs on the loop's thread | 106; **48%** | 245; **24%** | As the loop decides |
+| The thread parks unless the loop sleeps | 120; 35% | 224; 15% | As the loop decides |
+| The same, and the loop has a short time slice (chosen) | 114; 36% | 193; 19% | As the loop decides |
+
+- **`SCHED_IDLE`** starves the store beside a saturated loop or any other program, and an unprivileged thread cannot leave that policy when its backlog grows.
+  A real loop batches more as it gets busier, so it stops sleeping well before its capacity. With real nodes the p99 was 3 ms.
+- **`sched_yield`** needs no help from the loop, but this kernel charges a whole time slice for each call, so the store starves too. Older kernels do not.
+- **Slices on the loop's thread**, as in Seastar, save the context switches, which are a fifth to a quarter of the store's time. The store takes about a tenth of a core, so that is 2 to 3% of the core.
+  They need every open, rename, sync and lock of the store to be asynchronous, and a second mode for machines with spare cores. One forgotten blocking call would stop the node on a hung disk.
+  An earlier prototype with a coroutine and blocking writes on tmpfs cut the causal p99 on five cores to about 0.4 of the threads'. It was not completed.
+
+## Design
+
+The store keeps its threads and its blocking code. `yield_if_due` in each of its loops counts work, and about every 6 µs asks the `BackgroundGate`.
+A thread on another core than the loop's goes on. On the loop's core it parks, unless the loop waits, or has granted a slice.
+
+- The kernel does not always let the woken loop preempt, so the thread polls the loop's epoll descriptor every 25 µs, and knows its timeout.
+- A slice is a timed wait of the loop. If the thread blocks on the disk meanwhile, the loop loses that one slice, and grants no other until a thread parks again.
+- The minimum share grows from a sixteenth to a third with the square of the checkpoint's backlog. Merges need no signal of their own: under pressure the batches wait for them, which raises that backlog.
+- Idle time counts toward the share, so a loop that often sleeps grants nothing. Unused credit is dropped, since spending it later would be a stall.
+- A loop that joins a thread, or waits for its lock, completes no iteration. After 20 ms the threads ignore the gate.
+- Loads and WAL writes are not gated: requests wait for them, and they run for tens of µs between blocking calls.
+
+The thread that measures the disk was a surprise: at nice 0, it caused a seventh of the long waits. It is gated too.
+
+## Result
+
+Five nodes on five cores, dense shape, 80,000 operations/s, data on tmpfs with 250 µs added per WAL write. One trace of 5 s each, with pinned loops in both:
+
+| Share of the time in which a loop waits for its node's background threads | Without the gate | With it |
+|---|---|---|
+| Waits above 1 ms | 1.31% | 0.00% |
+| Waits of 0.25 to 1 ms | 1.03% | 0.26% |
+| Shorter waits | 0.10% | 0.65% |
