@@ -40,4 +40,4 @@ Throttling `accept` was a wrong guess: it paces the connections, but not the mom
 messages arrive. The queue is a stack, because in arrival order every first step of a large burst
 would precede every second step, and all connections would reach their 10 s timeout together. In two of
 the three last runs 5% and 22% of the connections still timed out, as the server's thread was starved;
-[that is fixed](../bugs/operations/tls-handshakes-time-out-in-burst.md). Handshakes on a worker thread would raise the rate, and were not built.
+[that is fixed](../bugs/operations/tls-handshakes-time-out-in-burst.md). [Worker threads](tls-at-scale.md) have since replaced the steps on the loop.

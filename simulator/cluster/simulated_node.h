@@ -56,7 +56,7 @@ class SimulatedNode {
 
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
-  [[nodiscard]] const Host& get_host() const { return host_; }
+  [[nodiscard]] Host& get_host() const { return host_; }
   // Only what the node measures; it does not slow the process.
   void set_stolen_share(double share) { stolen_share_ = share; }
   Process& get_process() { return process_; }

@@ -37,6 +37,7 @@ ConnectionId Host::open_connection(const std::string& address, TransportHandler&
   Network::Socket& local = network_.add_socket(this);
   Network::Socket& remote =
       network_.add_socket(target == network_.hosts_.end() ? nullptr : &target->second);
+  ++connect_count_;
   local.peer = &remote;
   local.handler = &handler;
   remote.peer = &local;
@@ -45,13 +46,24 @@ ConnectionId Host::open_connection(const std::string& address, TransportHandler&
     network_.send_packet(remote, Network::PacketKind::Connect);
   }
   process_.schedule_event(connect_timeout, [this, &local] {
-    if (!local.is_established && local.handler != nullptr) {
+    if (!local.is_established && local.handler != nullptr && !is_handshaking(local.id)) {
       TransportHandler* const timed_out_handler = local.handler;
       close_connection(local.id);
       timed_out_handler->handle_close(local.id, {ErrorCode::IoError, "connect timed out"});
     }
   });
   return local.id;
+}
+
+bool Host::is_handshaking(ConnectionId connection) const {
+  const Network::Socket& socket = network_.get_socket(connection);
+  return !socket.is_established && listener_ == nullptr && socket.peer->host != nullptr &&
+         socket.peer->host->handshake_backlog_ > 0;
+}
+
+void Host::set_handshake_backlog(std::size_t count) {
+  handshake_backlog_ = count;
+  network_.resume_deliveries();
 }
 
 void Host::close_connection(ConnectionId connection) {
@@ -379,6 +391,9 @@ void Network::deliver_packets(Socket& receiver) {
 // Returns false if the filter stalls a frame. packet then holds the remaining frames.
 bool Network::deliver_packet(Socket& receiver, Packet& packet) {
   if (packet.kind == PacketKind::Connect) {
+    if (receiver.peer->host->is_handshaking(receiver.peer->id)) {
+      return false;
+    }
     receiver.handler = receiver.is_severed ? nullptr : receiver.host->listener_;
   }
   if (receiver.handler == nullptr) {

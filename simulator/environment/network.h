@@ -53,6 +53,11 @@ class Host final : public Transport {
   [[nodiscard]] Rights get_rights(ConnectionId /*connection*/) const override { return {}; }
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
   bool admit_client(ConnectionId connection) override;
+  [[nodiscard]] bool is_handshaking(ConnectionId connection) const override;
+  [[nodiscard]] std::size_t get_handshake_count() const override { return handshake_backlog_; }
+  // While count is positive, the new connections of clients wait behind that many others.
+  void set_handshake_backlog(std::size_t count);
+  [[nodiscard]] std::size_t get_connect_count() const { return connect_count_; }
   // Returns the bytes that the clients of this host have not received yet.
   std::size_t measure_client_output();
   // Counts the open inbound connections that are no links between nodes.
@@ -72,6 +77,8 @@ class Host final : public Transport {
   Process& process_;
   TransportHandler* listener_ = nullptr;
   bool has_power_ = true;
+  std::size_t connect_count_ = 0;  // Calls of open_connection.
+  std::size_t handshake_backlog_ = 0;
   std::vector<ConnectionId> written_connections_;
   std::vector<ConnectionId> client_connections_;
 };

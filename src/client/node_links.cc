@@ -160,8 +160,14 @@ void NodeLinks::check_silence(NodeLink& link) {
     link.silence_timeout = initial_silence_timeout;
   }
   const Duration timeout = link.is_ready ? link.silence_timeout : initial_silence_timeout;
-  if (now < link.unanswered_time + timeout) {
-    context_.timers.schedule_at(link.silence_timer, link.unanswered_time + timeout);
+  // A node that has just returned may have thousands of handshakes to run. Starting this one again
+  // would only add to them.
+  if (link.failure_count > 0 && transport_->is_handshaking(link.connection)) {
+    link.handshake_time = now;
+  }
+  if (const Instant deadline = std::max(link.unanswered_time, link.handshake_time) + timeout;
+      now < deadline) {
+    context_.timers.schedule_at(link.silence_timer, deadline);
     return;
   }
   COVER_BRANCH("client_closes_silent_connection");
@@ -172,6 +178,14 @@ void NodeLinks::check_silence(NodeLink& link) {
   close_link(link,
              make_error(ErrorCode::Unavailable, "no answer for {} ms", timeout.count() / 1000),
              false);
+}
+
+void NodeLinks::handle_open(ConnectionId connection) {
+  // The node's answer follows a handshake that check_silence has waited for.
+  if (NodeLink& link = *links_by_connection_.at(connection);
+      link.handshake_time > link.unanswered_time) {
+    link.handshake_time = context_.get_time();
+  }
 }
 
 void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) {

@@ -37,6 +37,7 @@ struct NodeLink {
   Instant lookup_time = Instant::max();  // Like unanswered_time, but only for lookups.
   // Like unanswered_time, but it lasts over failed connections that follow each other.
   Instant silence_time = Instant::max();
+  Instant handshake_time;  // When a long handshake was last seen to run. That is no silence.
   Duration silence_timeout{};
   QueuedTimer silence_timer;
   InputQueueGauge input_queue;
@@ -100,7 +101,7 @@ class NodeLinks final : private TransportHandler {
   void detect_replacement(Instant start_time);
 
  private:
-  void handle_open(ConnectionId /*connection*/) override {}
+  void handle_open(ConnectionId connection) override;
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 

@@ -141,8 +141,26 @@ void ShardRouter::report_silence(ShardId shard) {
   }
 }
 
+// H10: a node that has returned or joined is soon given leaderships. Its handshakes then precede
+// them, and it can delay them until it has caught up.
+void ShardRouter::connect_future_leaders(ShardId shard) {
+  ShardRoute& route = routes_[to_integer(shard)];
+  route.next_connect_time = context_.get_time() + max_lookup_interval;
+  for (NodeLink* const voter : route.voters) {
+    if (voter->connection == ConnectionId::None &&
+        (voter->failure_count > 0 || std::ranges::count(route.placement, voter) == 0 ||
+         voter == route.placement.front())) {
+      links_.connect_link(*voter, shard);
+    }
+  }
+}
+
 void ShardRouter::add_call(ShardId shard) {
   ShardRoute& route = routes_[to_integer(shard)];
+  if (context_.get_time() >= route.next_connect_time && route.has_ready_leader() &&
+      !context_.is_in_node) {
+    connect_future_leaders(shard);
+  }
   if (route.call_count++ != 0) {
     return;
   }

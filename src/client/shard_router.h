@@ -33,6 +33,7 @@ struct ShardRoute {
   bool is_used = false;   // It has had a call. A node also describes shards without being asked.
   Instant progress_time;  // The leader's last reply, or when call_count left 0.
   Instant next_lookup_time;
+  Instant next_connect_time;          // See ShardRouter::connect_future_leaders.
   NodeLink* lookup_target = nullptr;  // Of the unanswered lookup, if there is one.
   // H8: the replica that will announce a change of the leader until next_lookup_time.
   NodeLink* watched_replica = nullptr;
@@ -96,6 +97,7 @@ class ShardRouter {
   void check_route(ShardId shard);
   bool send_next_lookup(ShardId shard);
   NodeLink& choose_other_node(std::span<NodeLink* const> replicas);
+  void connect_future_leaders(ShardId shard);
   bool send_lookup(ShardId shard, NodeLink& target);
   void schedule_idle_check();
   void close_idle_links();

@@ -9,7 +9,8 @@ namespace tandemkv {
 // H1: why a node should not lead. It selects among leaders, and no safety rule depends on it.
 enum class Fitness : std::uint8_t {
   Fit,
-  Unstable,  // It works now, and is in leader backoff after a fault.
+  Unstable,  // It works now, and is in leader backoff after a fault, or has a backlog of
+             // handshakes.
   Unreachable,
   SlowWal,
   SlowReads,

@@ -1,10 +1,5 @@
 #include "net/certificate_proof.h"
 
-#include <string>
-#include <string_view>
-#include <vector>
-
-#include "net/openssl_support.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
@@ -16,13 +11,11 @@ constexpr std::string_view exporter_label = "EXPORTER-TandemKV certificate proof
 using Digest = OpensslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
 
 struct Proof {
-  std::vector<std::string> certificates;  // DER.
+  EncodedChain certificates;
   std::string signature;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.certificates, self.signature); }
 };
-
-void free_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
 
 int get_chain_index() {
   static const int index = SSL_get_ex_new_index(
@@ -36,13 +29,10 @@ unsigned char* get_bytes(std::string& text) {
   return reinterpret_cast<unsigned char*>(text.data());
 }
 
-// The label keeps the signature from being valid in a handshake. Returns nothing after an error.
-std::string make_signed_text(SSL* handle) {
-  std::string secret(32, '\0');
-  return SSL_export_keying_material(handle, get_bytes(secret), secret.size(), exporter_label.data(),
-                                    exporter_label.size(), nullptr, 0, 0) == 1
-             ? std::string(exporter_label) + secret
-             : "";
+// The label keeps the signature from being valid in a handshake, and the suffix keeps a client from
+// returning the server's proof as its own.
+std::string make_signed_text(const Secret& secret, bool is_from_server) {
+  return fmt::format("{}{}{}", exporter_label, secret.get_view(), is_from_server ? "" : "client");
 }
 
 std::string encode_certificate(const X509* certificate) {
@@ -57,28 +47,13 @@ int add_proof(SSL* handle, unsigned, unsigned, const unsigned char** output,
   if (SSL_get0_peer_certificate(handle) == nullptr) {
     return 0;  // The request is part of the handshake.
   }
-  Proof proof{{encode_certificate(SSL_get_certificate(handle))}};
-  STACK_OF(X509)* intermediates = nullptr;
-  SSL_get0_chain_certs(handle, &intermediates);
-  for (int index = 0; index < sk_X509_num(intermediates); ++index) {
-    proof.certificates.push_back(encode_certificate(sk_X509_value(intermediates, index)));
-  }
-  EVP_PKEY* const key = SSL_get_privatekey(handle);
-  const Digest digest(EVP_MD_CTX_new());
-  std::string text = make_signed_text(handle);
-  std::size_t signature_bytes = EVP_PKEY_get_size(key);
-  proof.signature.resize(signature_bytes);
-  if (text.empty() || !digest ||
-      EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
-      EVP_DigestSign(digest.get(), get_bytes(proof.signature), &signature_bytes, get_bytes(text),
-                     text.size()) != 1) {
-    ERR_clear_error();
+  const std::string proof =
+      make_proof(SSL_get_SSL_CTX(handle), export_proof_secret(handle), /*is_from_server=*/true);
+  if (proof.empty()) {
     return 0;
   }
-  proof.signature.resize(signature_bytes);
-  const std::string encoded_proof = encode_to_string(proof);
-  *output = static_cast<unsigned char*>(OPENSSL_memdup(encoded_proof.data(), encoded_proof.size()));
-  *byte_count = encoded_proof.size();
+  *output = static_cast<unsigned char*>(OPENSSL_memdup(proof.data(), proof.size()));
+  *byte_count = proof.size();
   return *output != nullptr ? 1 : 0;
 }
 
@@ -89,32 +64,90 @@ void free_proof(SSL*, unsigned, unsigned, const unsigned char* output, void*) {
 // An invalid proof is ignored, so the certificate of the handshake still applies.
 int parse_proof(SSL* handle, unsigned, unsigned, const unsigned char* input, std::size_t byte_count,
                 X509*, std::size_t, int*, void*) {
-  Proof proof;
-  OpensslPointer<STACK_OF(X509), free_chain> chain(sk_X509_new_null());
-  bool is_valid = chain &&
-                  decode_fields({reinterpret_cast<const char*>(input), byte_count}, proof) &&
-                  !proof.certificates.empty();
-  for (std::string& bytes : proof.certificates) {
-    const unsigned char* start = get_bytes(bytes);
-    X509* certificate = is_valid ? d2i_X509(nullptr, &start, std::ssize(bytes)) : nullptr;
-    is_valid = certificate != nullptr && sk_X509_push(chain.get(), certificate) > 0;
+  if (SSL_get0_peer_certificate(handle) == nullptr) {
+    return 1;  // There is no exported secret yet.
   }
-  const Digest digest(EVP_MD_CTX_new());
-  if (std::string text = make_signed_text(handle);
-      is_valid && !text.empty() && digest &&
-      EVP_DigestVerifyInit(digest.get(), nullptr, nullptr, nullptr,
-                           X509_get0_pubkey(sk_X509_value(chain.get(), 0))) == 1 &&
-      EVP_DigestVerify(digest.get(), get_bytes(proof.signature), proof.signature.size(),
-                       get_bytes(text), text.size()) == 1) {
+  if (CertificateChain chain = verify_proof({reinterpret_cast<const char*>(input), byte_count},
+                                            export_proof_secret(handle), /*is_from_server=*/true)) {
     free_chain(get_proved_chain(handle));
     CHECK_INVARIANT(SSL_set_ex_data(handle, get_chain_index(), chain.release()) == 1,
                     "cannot allocate the data of a TLS session");
   }
-  ERR_clear_error();
   return 1;
 }
 
 }  // namespace
+
+void free_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
+
+EncodedChain encode_chain(X509* certificate, STACK_OF(X509) * intermediates) {
+  EncodedChain certificates{encode_certificate(certificate)};
+  for (int index = 0; index < sk_X509_num(intermediates); ++index) {
+    if (const X509* intermediate = sk_X509_value(intermediates, index);
+        intermediate != certificate) {
+      certificates.push_back(encode_certificate(intermediate));
+    }
+  }
+  return certificates;
+}
+
+CertificateChain decode_chain(const EncodedChain& certificates) {
+  CertificateChain chain(certificates.empty() ? nullptr : sk_X509_new_null());
+  for (const std::string& bytes : certificates) {
+    const unsigned char* start = get_unsigned_bytes(bytes);
+    X509* const certificate = d2i_X509(nullptr, &start, std::ssize(bytes));
+    if (certificate == nullptr || sk_X509_push(chain.get(), certificate) <= 0) {
+      X509_free(certificate);
+      ERR_clear_error();
+      return nullptr;
+    }
+  }
+  return chain;
+}
+
+Secret export_proof_secret(SSL* handle) {
+  Secret secret;
+  CHECK_INVARIANT(
+      SSL_export_keying_material(handle, secret.bytes.data(), Secret::size, exporter_label.data(),
+                                 exporter_label.size(), nullptr, 0, 0) == 1,
+      "cannot export a secret of an established TLS session");
+  return secret;
+}
+
+std::string make_proof(SSL_CTX* context, const Secret& secret, bool is_from_server) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  Proof proof{encode_chain(SSL_CTX_get0_certificate(context), intermediates)};
+  EVP_PKEY* const key = SSL_CTX_get0_privatekey(context);
+  const Digest digest(EVP_MD_CTX_new());
+  const std::string text = make_signed_text(secret, is_from_server);
+  std::size_t signature_bytes = EVP_PKEY_get_size(key);
+  proof.signature.resize(signature_bytes);
+  if (!digest || EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
+      EVP_DigestSign(digest.get(), get_bytes(proof.signature), &signature_bytes,
+                     get_unsigned_bytes(text), text.size()) != 1) {
+    ERR_clear_error();
+    return {};
+  }
+  proof.signature.resize(signature_bytes);
+  return encode_to_string(proof);
+}
+
+CertificateChain verify_proof(std::string_view bytes, const Secret& secret, bool is_from_server) {
+  Proof proof;
+  CertificateChain chain = decode_fields(bytes, proof) ? decode_chain(proof.certificates) : nullptr;
+  const Digest digest(EVP_MD_CTX_new());
+  const std::string text = make_signed_text(secret, is_from_server);
+  if (!chain || !digest ||
+      EVP_DigestVerifyInit(digest.get(), nullptr, nullptr, nullptr,
+                           X509_get0_pubkey(sk_X509_value(chain.get(), 0))) != 1 ||
+      EVP_DigestVerify(digest.get(), get_bytes(proof.signature), proof.signature.size(),
+                       get_unsigned_bytes(text), text.size()) != 1) {
+    ERR_clear_error();
+    return nullptr;
+  }
+  return chain;
+}
 
 void enable_certificate_proofs(SSL_CTX* context) {
   CHECK_INVARIANT(

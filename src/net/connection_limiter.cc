@@ -52,10 +52,14 @@ std::size_t ConnectionLimiter::get_capacity() const {
   const std::size_t descriptor_count =
       usable_descriptor_count_ -
       std::min(other_descriptor_count_, usable_descriptor_count_ / 8 * 7);
-  return std::min(descriptor_count, budget_.get_limit(MemoryPool::Connections) / connection_bytes_);
+  // Further connections are assumed to have sessions of the mean size.
+  const std::size_t mean_session_bytes =
+      session_bytes_ / std::max<std::size_t>(get_connection_count(), 1);
+  return std::min(descriptor_count, budget_.get_limit(MemoryPool::Connections) /
+                                        (connection_bytes_ + mean_session_bytes));
 }
 
-ConnectionId ConnectionLimiter::add_connection(TcpConnection& connection, int descriptor) {
+void ConnectionLimiter::add_connection(TcpConnection& connection, int descriptor) {
   // The kernel assigns the lowest free number, so all lower ones are in use. That is a lower bound,
   // which may replace a higher one only far from the capacity.
   const std::size_t count = get_connection_count();
@@ -64,6 +68,22 @@ ConnectionId ConnectionLimiter::add_connection(TcpConnection& connection, int de
   connection.accept_sequence = ++last_sequence_;
   set_kind(connection, InboundKind::Unidentified);
   open_account(connection);
+}
+
+void ConnectionLimiter::record_session(TcpConnection& connection) {
+  if (connection.is_inbound) {
+    session_bytes_ -= std::exchange(connection.session_bytes, connection.tls->count_memory_bytes());
+    session_bytes_ += connection.session_bytes;
+    reservation_.set_byte_count(get_connection_count() * connection_bytes_ + session_bytes_);
+  }
+}
+
+void ConnectionLimiter::remove_connection(TcpConnection& connection) {
+  session_bytes_ -= std::exchange(connection.session_bytes, 0);
+  set_kind(connection, InboundKind::None);
+}
+
+ConnectionId ConnectionLimiter::find_displaced_connection() const {
   // The capacity may have shrunk below the admitted connections.
   const std::size_t min_unidentified_count =
       std::min(usable_descriptor_count_ / 16, max_spare_connection_count / 4);
@@ -106,7 +126,7 @@ void ConnectionLimiter::set_kind(TcpConnection& connection, InboundKind kind) {
   } else {
     unidentified_connections_.erase(connection.accept_sequence);
   }
-  reservation_.set_byte_count(get_connection_count() * connection_bytes_);
+  reservation_.set_byte_count(get_connection_count() * connection_bytes_ + session_bytes_);
 }
 
 // A fixed buffer limits the throughput over a long round trip, so the kernel may tune those that

@@ -27,14 +27,18 @@ class ConnectionLimiter {
 
   [[nodiscard]] InputScheduler& get_input_scheduler() { return input_scheduler_; }
 
-  // Returns the connection that it displaces, which the caller closes, or else None.
-  ConnectionId add_connection(TcpConnection& connection, int descriptor);
+  // The caller of these two then closes each connection that find_displaced_connection returns.
+  void add_connection(TcpConnection& connection, int descriptor);
+  // Charges the present size of the connection's TLS session.
+  void record_session(TcpConnection& connection);
+  // Returns None if there is room for all.
+  [[nodiscard]] ConnectionId find_displaced_connection() const;
   // Charges the memory of connection to the budget. add_connection calls it.
   void open_account(TcpConnection& connection);
   // Returns false if clients are at their limit.
   bool admit_client(TcpConnection& connection);
   void admit_to_reserve(TcpConnection& connection);
-  void remove_connection(TcpConnection& connection) { set_kind(connection, InboundKind::None); }
+  void remove_connection(TcpConnection& connection);
   // Call it after each send, and when connection stops being read.
   void record_output(TcpConnection& connection);
 
@@ -74,6 +78,7 @@ class ConnectionLimiter {
   InputScheduler input_scheduler_;
   Reservation reservation_;
   std::size_t other_descriptor_count_ = 0;  // An estimate of those that are not inbound sockets.
+  std::size_t session_bytes_ = 0;           // Of the TLS sessions.
   std::size_t client_count_ = 0;
   std::size_t reserved_count_ = 0;
   std::uint64_t last_sequence_ = 0;

@@ -14,8 +14,9 @@ constexpr Duration setup_timeout = std::chrono::seconds(10);
 // In a burst, this process can take longer than setup_timeout to reach a handshake. Closing it
 // would only add the work of its repetition, so just the delays of the other side count.
 bool is_delayed_locally(const TcpConnection& connection, Instant now) {
-  return connection.is_inbound && !is_closed_by_remote(connection.socket) &&
-         (has_unread_input(connection.socket) ||
+  return connection.phase == TcpConnection::Phase::Handshaking &&
+         !is_closed_by_remote(connection.socket) &&
+         (connection.is_paused || has_unread_input(connection.socket) ||
           (connection.total_received_bytes > 0 &&
            now < connection.first_handshake_time + setup_timeout));
 }
@@ -27,6 +28,10 @@ ConnectionOpener::ConnectionOpener(EventLoop& loop, const Security& security,
     : loop_(loop), security_(security), connections_(connections), resolver_(loop) {
   if (security.credentials) {
     rotation_.emplace(*security.credentials, connections.get_slots());
+    handshakes_.emplace(loop, security, connections, *rotation_, [this](TcpConnection& connection) {
+      rotation_->update_connection(connection);
+      report_open(connection);
+    });
   }
 }
 
@@ -61,16 +66,6 @@ void ConnectionOpener::finish_connecting(TcpConnection& connection) {
     connections_.fail_connection(connection, make_socket_error("cannot connect", error_number));
   } else {
     start_session(connection);
-  }
-}
-
-void ConnectionOpener::check_handshake(TcpConnection& connection) {
-  if (connection.first_handshake_time == Instant()) {
-    connection.first_handshake_time = loop_.get_time();
-  }
-  if (connection.tls->is_established()) {
-    rotation_->update_connection(connection);
-    report_open(connection);
   }
 }
 
@@ -111,11 +106,8 @@ TcpConnection& ConnectionOpener::allocate_connection(StreamHandler& handler) {
 void ConnectionOpener::accept_connection(FileDescriptor socket, StreamHandler& handler) {
   TcpConnection& connection = allocate_connection(handler);
   connection.is_inbound = true;
-  if (TcpConnection* displaced = connections_.find_slot(
-          connections_.get_limiter().add_connection(connection, socket.get_number()))) {
-    connections_.fail_connection(*displaced,
-                                 {ErrorCode::Overloaded, "a newer connection displaced it"});
-  }
+  connections_.get_limiter().add_connection(connection, socket.get_number());
+  connections_.fail_displaced_connections();
   connections_.attach_socket(connection, std::move(socket));
   if (connections_.watch_events(connection, EPOLLIN)) {
     start_session(connection);
@@ -142,23 +134,14 @@ void ConnectionOpener::start_session(TcpConnection& connection) {
     report_open(connection);
     return;
   }
-  // A program that used OpenSSL before it loaded this library still has OpenSSL's exit handler.
-  if (OPENSSL_init_ssl(0, nullptr) != 1) {
-    connections_.fail_connection(connection, {ErrorCode::Unavailable, "OpenSSL was shut down"});
-    return;
-  }
-  connection.phase = TcpConnection::Phase::Handshaking;
-  connection.tls = std::make_unique<TlsSession>(rotation_->get_context(), connection.is_inbound);
-  connections_.mark_dirty(connection);
-  ByteBuffer unused_plaintext;
-  if (Status status = connection.tls->decrypt_input({}, unused_plaintext, connection.wire_output);
-      !status.is_ok()) {
-    connections_.fail_connection(connection, std::move(status));
+  connections_.set_phase(connection, TcpConnection::Phase::Handshaking);
+  if (!connection.is_inbound) {
+    handshakes_->queue_step(connection);
   }
 }
 
 void ConnectionOpener::report_open(TcpConnection& connection) {
-  connection.phase = TcpConnection::Phase::Open;
+  connections_.set_phase(connection, TcpConnection::Phase::Open);
   connections_.mark_dirty(connection);
   connection.handler->handle_open(connection.id);
 }

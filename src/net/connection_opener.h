@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "net/connection_set.h"
+#include "net/handshake_runner.h"
 #include "net/listener.h"
 #include "net/resolver.h"
 #include "net/tls_rotation.h"
@@ -27,8 +28,8 @@ class ConnectionOpener {
 
   // For an event in Phase::Connecting.
   void finish_connecting(TcpConnection& connection);
-  // Call after each read in Phase::Handshaking.
-  void check_handshake(TcpConnection& connection);
+  // For input in Phase::Handshaking.
+  void continue_handshake(TcpConnection& connection) { handshakes_->queue_step(connection); }
 
   // Fails the setups that have timed out, and follows the credentials.
   void run_timers();
@@ -51,6 +52,7 @@ class ConnectionOpener {
   std::list<Listener> listeners_;
   std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
   std::optional<TlsRotation> rotation_;                           // Empty without TLS.
+  std::optional<HandshakeRunner> handshakes_;                     // Likewise.
 };
 
 }  // namespace tandemkv

@@ -17,10 +17,7 @@ ConnectionSet::ConnectionSet(EventLoop& loop, EventLoop::DescriptorHandler& even
     : loop_(loop),
       event_handler_(event_handler),
       security_(security),
-      limiter_(
-          policy,
-          connection_bytes + policy.handler_bytes + (security.credentials ? tls_session_bytes : 0),
-          get_descriptor_limit()) {}
+      limiter_(policy, connection_bytes + policy.handler_bytes, get_descriptor_limit()) {}
 
 // The accounts of the connections refer to limiter_, which is destroyed before the base class.
 ConnectionSet::~ConnectionSet() {
@@ -28,6 +25,14 @@ ConnectionSet::~ConnectionSet() {
     close_socket(*connection);
     *connection = {};
   }
+}
+
+void ConnectionSet::set_phase(TcpConnection& connection, TcpConnection::Phase phase) {
+  if (connection.is_inbound) {
+    inbound_handshake_count_ -= connection.phase == TcpConnection::Phase::Handshaking ? 1 : 0;
+    inbound_handshake_count_ += phase == TcpConnection::Phase::Handshaking ? 1 : 0;
+  }
+  connection.phase = phase;
 }
 
 bool ConnectionSet::watch_events(TcpConnection& connection, std::uint32_t events) {
@@ -67,8 +72,13 @@ void ConnectionSet::fail_connection(TcpConnection& connection, Status reason) {
     return;
   }
   close_socket(connection);
-  connection.phase = TcpConnection::Phase::Failed;
   failures_.emplace_back(connection.id, std::move(reason));
+}
+
+void ConnectionSet::fail_displaced_connections() {
+  while (TcpConnection* connection = find_slot(limiter_.find_displaced_connection())) {
+    fail_connection(*connection, {ErrorCode::Overloaded, "a newer connection displaced it"});
+  }
 }
 
 void ConnectionSet::fail_excess_connections() {
@@ -87,6 +97,7 @@ void ConnectionSet::report_failures() {
 }
 
 void ConnectionSet::close_socket(TcpConnection& connection) {
+  set_phase(connection, TcpConnection::Phase::Failed);
   limiter_.remove_connection(connection);
   if (connection.socket.is_open()) {
     loop_.unwatch_descriptor(connection.socket.get_number());

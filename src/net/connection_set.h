@@ -19,9 +19,6 @@ namespace tandemkv {
 // call of a handler.
 class ConnectionSet : public ConnectionTable {
  public:
-  // An OpenSSL session with one record.
-  static constexpr std::size_t tls_session_bytes = 20 * kibibyte;
-
   // event_handler receives the events of all sockets.
   ConnectionSet(EventLoop& loop, EventLoop::DescriptorHandler& event_handler,
                 const Security& security, const InboundPolicy& policy);
@@ -29,6 +26,10 @@ class ConnectionSet : public ConnectionTable {
 
   [[nodiscard]] ConnectionLimiter& get_limiter() { return limiter_; }
   [[nodiscard]] BufferPool& get_buffer_pool() { return buffer_pool_; }
+
+  // Moves connection into Phase::Handshaking or out of it.
+  void set_phase(TcpConnection& connection, TcpConnection::Phase phase);
+  [[nodiscard]] std::size_t get_handshake_count() const { return inbound_handshake_count_; }
 
   // Returns false if it has failed the connection.
   bool watch_events(TcpConnection& connection, std::uint32_t events);
@@ -48,6 +49,8 @@ class ConnectionSet : public ConnectionTable {
   void free_connection(TcpConnection& connection);
   // The slot stays allocated until report_failures has called handle_close.
   void fail_connection(TcpConnection& connection, Status reason);
+  // Fails the oldest unidentified connections while there are too many.
+  void fail_displaced_connections();
   // Fails the connections whose memory others need.
   void fail_excess_connections();
   void report_failures();
@@ -64,6 +67,7 @@ class ConnectionSet : public ConnectionTable {
   const Security& security_;
   ConnectionLimiter limiter_;
   BufferPool buffer_pool_;
+  std::size_t inbound_handshake_count_ = 0;
   std::vector<ConnectionId> dirty_connections_;
   std::vector<std::pair<ConnectionId, Status>> failures_;
 };

@@ -10,7 +10,7 @@
 
 #include "common/keys.h"
 #include "common/metric_list.h"
-#include "net/tls_context.h"
+#include "net/tls.h"
 
 namespace tandemkv {
 namespace {
@@ -46,7 +46,7 @@ Result<std::shared_ptr<Credentials>> Credentials::open_directory(
       std::filesystem::current_path(ignored_error) / directory, std::move(warning_handler)));
   const CredentialFiles files = CredentialFiles::read_directory(directory);
   credentials->loaded_hash_ = hash_files(files);
-  const auto context = TlsContext::load_files(files);
+  const auto context = TlsContext::load_files(files, TlsSession::prepare_context);
   if (!context.is_ok()) {
     return context.get_status();
   }
@@ -136,7 +136,7 @@ void Credentials::reload_files() {
 
 void Credentials::load_files(const CredentialFiles& files) {
   is_reload_requested_ = false;
-  const auto context = TlsContext::load_files(files);
+  const auto context = TlsContext::load_files(files, TlsSession::prepare_context);
   reload_error_ = context.is_ok() ? (*context)->check_replacement(*context_) : context.get_status();
   if (reload_error_.is_ok()) {
     context_ = *context;

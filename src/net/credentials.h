@@ -86,6 +86,7 @@ class Credentials {
 struct Security {
   std::shared_ptr<Credentials> credentials;  // Null: no TLS.
   bool is_network_trusted = false;           // Permits listening beyond loopback without TLS.
+  bool uses_compact_sessions = true;         // False behaves like a TLS program of another project.
 };
 
 // Loads role_directory, or if that is empty, role's subdirectory of config.credentials_directory.

@@ -6,14 +6,13 @@
 #include <functional>
 #include <list>
 #include <optional>
-#include <vector>
 
 #include "common/types.h"
 #include "runtime/memory_budget.h"
 
 namespace tandemkv {
 
-// B6: decides which connections may read the rest of a long message, or a TLS handshake.
+// B6: decides which connections may read the rest of a long message.
 //
 // A connection reserves the whole message before it reads on, so every reader can finish. Messages
 // of similar size share a queue, and each queue may have one reader however full its pool is, so no
@@ -77,16 +76,6 @@ class InputScheduler {
   // Reserves memory for waiting connections, and calls resume_connection for each.
   void grant_turns(const std::function<void(ConnectionId)>& resume_connection);
 
-  void queue_handshake(ConnectionId connection) { handshakes_.push_back(connection); }
-  [[nodiscard]] bool has_handshake() const { return !handshakes_.empty(); }
-  // Call once per iteration: a step takes about a millisecond, so more would delay heartbeats.
-  // Returns the newest, since under overload the oldest are about to time out.
-  ConnectionId take_handshake() {
-    const ConnectionId connection = handshakes_.back();
-    handshakes_.pop_back();
-    return connection;
-  }
-
  private:
   struct SizeClass {
     std::size_t max_message_bytes;
@@ -110,7 +99,6 @@ class InputScheduler {
   // waited for each other's memory, so one at a time may grow freely.
   SizeClass growing_class_{SIZE_MAX, MemoryPool::LargeInput};
   std::size_t waiter_count_ = 0;
-  std::vector<ConnectionId> handshakes_;
 };
 
 }  // namespace tandemkv

@@ -31,7 +31,8 @@ void record_input(TcpConnection& connection, std::size_t consumed_bytes) {
       account->input.finish_message();
       account->input_progress = {};
     }
-    account->input.set_message_bytes(connection.message_bytes);
+    account->input.set_message_bytes(std::max(
+        connection.message_bytes, connection.tls ? connection.tls->get_partial_record_bytes() : 0));
     account->input.set_buffer_bytes(connection.input.get_capacity());
   }
 }
@@ -65,29 +66,6 @@ void StreamReader::handle_reset(TcpConnection& connection) {
   }
 }
 
-void StreamReader::queue_handshake(TcpConnection& connection) {
-  if (!std::exchange(connection.is_paused, true)) {
-    scheduler_.queue_handshake(connection.id);
-  }
-  connections_.mark_dirty(connection);
-}
-
-void StreamReader::read_handshake() {
-  TcpConnection* connection = nullptr;
-  while (connection == nullptr && scheduler_.has_handshake()) {
-    connection = connections_.find_connection(scheduler_.take_handshake());
-  }
-  // The first step costs a signature, and a client that has given up cannot answer it.
-  if (connection != nullptr && connection->total_received_bytes == 0 &&
-      is_closed_by_remote(connection->socket)) {
-    connections_.fail_connection(*connection, make_socket_error("cannot connect", ECONNRESET));
-  } else if (connection != nullptr) {
-    connection->is_paused = false;
-    connections_.mark_dirty(*connection);
-    receive_input(*connection);
-  }
-}
-
 void StreamReader::receive_input(TcpConnection& connection) {
   const std::size_t read_bytes = reserve_read(connection, scheduler_);
   if (read_bytes == 0) {
@@ -101,7 +79,7 @@ void StreamReader::receive_input(TcpConnection& connection) {
   if (is_large) {
     // One allocation, with room for the last read. Doubling would exceed the reservation.
     connection.input.reserve_tail(connection.get_missing_bytes() + connection.max_read_bytes +
-                                  (connection.tls ? 2 * ConnectionSet::tls_session_bytes : 0));
+                                  (connection.tls ? 2 * TlsSession::openssl_session_bytes : 0));
     large_input = std::move(connection.input);
   } else {
     shared_input_.clear_contents();
@@ -116,12 +94,7 @@ void StreamReader::receive_input(TcpConnection& connection) {
   if (connection.get_queued_bytes() > 0) {
     connections_.mark_dirty(connection);
   }
-  if (connection.phase == TcpConnection::Phase::Handshaking) {
-    opener_.check_handshake(connection);
-  }
-  if (connections_.find_connection(id) != nullptr) {
-    deliver_input(connection, input);
-  }
+  deliver_input(connection, input);
   if (!status.is_ok() && connections_.find_connection(id) != nullptr) {
     handle_read_failure(connection, status);
   }

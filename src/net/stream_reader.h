@@ -3,7 +3,6 @@
 #include <deque>
 #include <vector>
 
-#include "net/connection_opener.h"
 #include "net/connection_set.h"
 #include "net/stream_writer.h"
 
@@ -16,12 +15,11 @@ namespace tandemkv {
 class StreamReader {
  public:
   StreamReader(EventLoop& loop, const InboundPolicy& policy, ConnectionSet& connections,
-               ConnectionOpener& opener, StreamWriter& writer)
+               StreamWriter& writer)
       : loop_(loop),
         permits_half_close_(policy.permits_half_close),
         connections_(connections),
         scheduler_(connections.get_limiter().get_input_scheduler()),
-        opener_(opener),
         writer_(writer) {}
 
   void add_link(TcpConnection& connection);
@@ -29,11 +27,8 @@ class StreamReader {
   void handle_readable(TcpConnection& connection);
   // For an error or a hang-up of a connection that is not being read.
   void handle_reset(TcpConnection& connection);
-  // For an inbound handshake with input. Pauses connection until its turn.
-  void queue_handshake(TcpConnection& connection);
-  // Call these two once per iteration, after its events.
+  // Call once per iteration, after its events.
   void read_links();
-  void read_handshake();
 
   // The connections whose deferred input deliver_deferred_input is to deliver again.
   [[nodiscard]] std::vector<ConnectionId>& get_resumed_connections() {
@@ -42,7 +37,7 @@ class StreamReader {
   void deliver_deferred_input();
 
   [[nodiscard]] bool has_work() const {
-    return !ready_links_.empty() || !resumed_connections_.empty() || scheduler_.has_handshake();
+    return !ready_links_.empty() || !resumed_connections_.empty();
   }
 
  private:
@@ -58,7 +53,6 @@ class StreamReader {
   const bool permits_half_close_;
   ConnectionSet& connections_;
   InputScheduler& scheduler_;
-  ConnectionOpener& opener_;
   StreamWriter& writer_;
   ByteBuffer shared_input_;       // The plaintext of the connection that is being read.
   ByteBuffer shared_wire_input_;  // Its TLS records.

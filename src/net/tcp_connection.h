@@ -117,8 +117,10 @@ struct TcpConnection {
   std::uint64_t input_iteration = 0;  // The last one that read the socket.
   FileDescriptor socket;
   StreamHandler* handler = nullptr;  // Null after close_after_flush.
-  std::unique_ptr<TlsSession> tls;
-  Instant first_handshake_time;  // Of the first read in Phase::Handshaking.
+  std::unique_ptr<TlsSession> tls;   // Null before and during a step of HandshakeRunner.
+  bool claims_priority = false;      // See HandshakeRunner.
+  std::uint32_t session_bytes = 0;   // What ConnectionLimiter has charged for tls.
+  Instant first_handshake_time;      // Of the end of the first step.
   // Unsent bytes pass through output, sealed_output and wire_output. The second holds adopted
   // buffers, and those that TLS encrypts in slices.
   ByteBuffer output;

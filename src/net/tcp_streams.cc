@@ -16,7 +16,7 @@ TcpStreams::TcpStreams(EventLoop& loop, Security security, const InboundPolicy& 
       connections_(loop, *this, security_, policy),
       opener_(loop, security_, connections_),
       writer_(loop, connections_),
-      reader_(loop, policy, connections_, opener_, writer_) {
+      reader_(loop, policy, connections_, writer_) {
   loop_.add_io_hook(*this);
 }
 
@@ -94,6 +94,11 @@ void TcpStreams::adopt_output(ConnectionId id, ByteBuffer bytes) {
 
 bool TcpStreams::is_open(ConnectionId id) const {
   return connections_.find_connection(id) != nullptr;
+}
+
+bool TcpStreams::is_handshaking(ConnectionId id) const {
+  const TcpConnection* connection = connections_.find_connection(id);
+  return connection != nullptr && connection->phase == Phase::Handshaking;
 }
 
 std::size_t TcpStreams::get_queued_bytes(ConnectionId id) const {
@@ -224,9 +229,8 @@ void TcpStreams::handle_events(int descriptor, std::uint32_t events) {
     opener_.finish_connecting(connection);
   } else if (!connection.awaits_input() && (events & (EPOLLERR | EPOLLHUP)) != 0) {
     reader_.handle_reset(connection);
-  } else if (connection.phase == Phase::Handshaking && connection.is_inbound &&
-             (events & EPOLLIN) != 0) {
-    reader_.queue_handshake(connection);
+  } else if (connection.phase == Phase::Handshaking && events != EPOLLOUT) {
+    opener_.continue_handshake(connection);
   } else {
     if ((events & EPOLLOUT) != 0 || !connection.is_readable()) {
       connections_.mark_dirty(connection);
@@ -247,7 +251,6 @@ void TcpStreams::run_deferred_work() {
   reader_.read_links();
   opener_.run_timers();
   connections_.fail_excess_connections();
-  reader_.read_handshake();
   reader_.deliver_deferred_input();
   connections_.report_failures();
 }

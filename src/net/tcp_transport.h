@@ -46,6 +46,12 @@ class TcpTransport final : public Transport, private StreamHandler {
   [[nodiscard]] std::size_t get_partial_frame_bytes(ConnectionId connection) const override {
     return streams_.get_unconsumed_bytes(connection);
   }
+  [[nodiscard]] bool is_handshaking(ConnectionId connection) const override {
+    return streams_.is_handshaking(connection);
+  }
+  [[nodiscard]] std::size_t get_handshake_count() const override {
+    return streams_.get_handshake_count();
+  }
   [[nodiscard]] Rights get_rights(ConnectionId connection) const override;
   [[nodiscard]] std::string describe_remote(ConnectionId connection) const override;
   [[nodiscard]] bool is_output_delivered(ConnectionId connection) const override {

@@ -2,9 +2,18 @@
 
 #include <openssl/x509v3.h>
 
-#include "net/certificate_proof.h"
+#include <utility>
+
+#include "common/yield_point.h"
 
 namespace tandemkv {
+namespace {
+
+// ALPN identifiers, each after its length. The second is never selected.
+constexpr std::string_view compact_protocol = "\012tandemkv/1";
+constexpr std::string_view priority_protocol = "\021tandemkv-priority";
+
+}  // namespace
 
 // A BIO over wire_input_ and wire_output_. It saves the copy through a memory BIO in each
 // direction.
@@ -12,8 +21,11 @@ const BIO_METHOD* TlsSession::get_buffer_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tandemkv");
     BIO_meth_set_write(result, [](BIO* bio, const char* data, int byte_count) {
-      static_cast<TlsSession*>(BIO_get_data(bio))
-          ->wire_output_->append_bytes({data, static_cast<std::size_t>(byte_count)});
+      auto* const session = static_cast<TlsSession*>(BIO_get_data(bio));
+      if (session->is_inbound_) {
+        yield_before_long_step();  // On a thread of HandshakeRunner, between a step's parts.
+      }
+      session->wire_output_->append_bytes({data, static_cast<std::size_t>(byte_count)});
       return byte_count;
     });
     BIO_meth_set_read(result, [](BIO* bio, char* data, int max_bytes) {
@@ -35,8 +47,13 @@ const BIO_METHOD* TlsSession::get_buffer_method() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context, bool is_inbound, std::size_t max_records_per_key)
-    : handle_(SSL_new(context.get_handle())), max_records_per_key_(max_records_per_key) {
+TlsSession::TlsSession(std::shared_ptr<const TlsContext> context, bool is_inbound, AesGcm* cipher,
+                       std::size_t max_records_per_key)
+    : handle_(SSL_new(context->get_handle())),
+      context_(std::move(context)),
+      cipher_(cipher),
+      is_inbound_(is_inbound),
+      max_records_per_key_(max_records_per_key) {
   BIO* bio = BIO_new(get_buffer_method());
   CHECK_INVARIANT(handle_ && bio != nullptr, "cannot allocate a TLS session");
   BIO_set_data(bio, this);
@@ -47,6 +64,50 @@ TlsSession::TlsSession(const TlsContext& context, bool is_inbound, std::size_t m
                  verify_certificate);
   SSL_set_post_handshake_auth(handle_.get(), 1);
   (is_inbound ? SSL_set_accept_state : SSL_set_connect_state)(handle_.get());
+  if (!is_inbound && cipher != nullptr) {
+    std::string offers(compact_protocol);
+    if (context_->get_rights().is_operator) {
+      offers += priority_protocol;
+    }
+    SSL_set_alpn_protos(handle_.get(), get_unsigned_bytes(offers), offers.size());
+  }
+}
+
+void TlsSession::prepare_context(SSL_CTX* context) {
+  enable_certificate_proofs(context);
+  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
+  SSL_CTX_set_keylog_callback(context, record_secret);
+}
+
+bool TlsSession::claims_priority(std::string_view wire_input) {
+  return wire_input.find(priority_protocol) != std::string_view::npos;
+}
+
+int TlsSession::select_protocol(SSL* handle, const unsigned char** selection,
+                                unsigned char* selection_bytes, const unsigned char* offers,
+                                unsigned offer_bytes, void* /*argument*/) {
+  if (static_cast<TlsSession*>(SSL_get_app_data(handle))->cipher_ == nullptr ||
+      SSL_CIPHER_get_id(SSL_get_pending_cipher(handle)) != TLS1_3_CK_AES_128_GCM_SHA256 ||
+      !std::string_view(reinterpret_cast<const char*>(offers), offer_bytes)
+           .starts_with(compact_protocol)) {
+    return SSL_TLSEXT_ERR_NOACK;
+  }
+  *selection = offers + 1;
+  *selection_bytes = offers[0];
+  return SSL_TLSEXT_ERR_OK;
+}
+
+// OpenSSL 3.0 has no other interface to the secrets. line is "LABEL CLIENT_RANDOM SECRET", in hex.
+void TlsSession::record_secret(const SSL* handle, const char* line) {
+  const std::string_view text = line;
+  const bool is_servers = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  Secret secret;
+  if (const char* digits = line + text.rfind(' ') + 1;
+      (is_servers || text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) &&
+      std::string_view(digits).size() == 2 * Secret::size &&
+      OPENSSL_hexstr2buf_ex(secret.bytes.data(), Secret::size, nullptr, digits, '\0') == 1) {
+    static_cast<TlsSession*>(SSL_get_app_data(handle))->secrets_[is_servers ? 1 : 0] = secret;
+  }
 }
 
 // The owner of a connection reads its rights once, so a later certificate must have the same.
@@ -72,36 +133,44 @@ Status TlsSession::take_error(ErrorCode code, std::string_view action) {
   return status;
 }
 
-bool TlsSession::replace_context(const TlsContext& context) {
-  if (SSL_get_SSL_CTX(handle_.get()) == context.get_handle()) {
+bool TlsSession::replace_context(const std::shared_ptr<const TlsContext>& context) {
+  if (context_ == context) {
     return false;
   }
   const ASN1_OCTET_STRING* authority =
-      X509_get0_authority_key_id(SSL_get_certificate(handle_.get()));
+      X509_get0_authority_key_id(SSL_CTX_get0_certificate(context_->get_handle()));
   const ASN1_OCTET_STRING* new_authority =
-      X509_get0_authority_key_id(SSL_CTX_get0_certificate(context.get_handle()));
+      X509_get0_authority_key_id(SSL_CTX_get0_certificate(context->get_handle()));
   has_unproved_certificate_ |=
-      SSL_is_server(handle_.get()) == 1 && (authority == nullptr || new_authority == nullptr ||
-                                            ASN1_OCTET_STRING_cmp(authority, new_authority) != 0);
-  CHECK_INVARIANT(SSL_set_SSL_CTX(handle_.get(), context.get_handle()) != nullptr,
+      is_inbound_ && (authority == nullptr || new_authority == nullptr ||
+                      ASN1_OCTET_STRING_cmp(authority, new_authority) != 0);
+  CHECK_INVARIANT(compact_ || SSL_set_SSL_CTX(handle_.get(), context->get_handle()) != nullptr,
                   "cannot allocate the certificate of a TLS session");
+  context_ = context;
   return true;
 }
 
 bool TlsSession::is_trusted_by(const TlsContext& context) const {
-  if (STACK_OF(X509)* chain = get_proved_chain(handle_.get())) {
+  const auto is_trusted = [&](STACK_OF(X509) * chain) {
     X509* const certificate = sk_X509_value(chain, 0);
-    if (get_certificate_rights(certificate) == rights_ && context.is_trusted(certificate, chain)) {
-      return true;
-    }
+    return certificate != nullptr && get_certificate_rights(certificate) == rights_ &&
+           context.is_trusted(certificate, chain);
+  };
+  if (compact_) {
+    return is_trusted(compact_->get_proved_chain().get()) ||
+           is_trusted(compact_->get_remote_chain().get());
   }
-  return can_encrypt() && context.is_trusted(SSL_get0_peer_certificate(handle_.get()),
-                                             SSL_get_peer_cert_chain(handle_.get()));
+  return is_trusted(get_proved_chain(handle_.get())) ||
+         (can_encrypt() && context.is_trusted(SSL_get0_peer_certificate(handle_.get()),
+                                              SSL_get_peer_cert_chain(handle_.get())));
 }
 
 bool TlsSession::request_certificate(ByteBuffer& wire_output) {
   wire_output_ = &wire_output;
   has_unproved_certificate_ = false;
+  if (compact_) {
+    return compact_->request_certificate(*context_, wire_output);
+  }
   ERR_clear_error();
   if (SSL_verify_client_post_handshake(handle_.get()) == 1) {
     return SSL_do_handshake(handle_.get()) == 1;
@@ -112,26 +181,45 @@ bool TlsSession::request_certificate(ByteBuffer& wire_output) {
 }
 
 std::string TlsSession::describe_remote() const {
-  return describe_certificate(SSL_get0_peer_certificate(handle_.get()));
+  return describe_certificate(compact_ ? sk_X509_value(compact_->get_remote_chain().get(), 0)
+                                       : SSL_get0_peer_certificate(handle_.get()));
 }
 
 bool TlsSession::has_received_close() const {
-  return (SSL_get_shutdown(handle_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+  return !compact_ && (SSL_get_shutdown(handle_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
 }
 
-Status TlsSession::continue_handshake() {
+Status TlsSession::continue_handshake(std::string_view& wire_input, ByteBuffer& wire_output) {
+  wire_input_ = wire_input;
+  wire_output_ = &wire_output;
   ERR_clear_error();
-  if (const int result = SSL_do_handshake(handle_.get()); result != 1) {
+  const int result = SSL_do_handshake(handle_.get());
+  wire_input = wire_input_;
+  if (result != 1) {
     return SSL_get_error(handle_.get(), result) == SSL_ERROR_WANT_READ
                ? Status()
                : take_error(ErrorCode::Unauthorized, "TLS handshake failed");
   }
   const Rights rights = get_certificate_rights(SSL_get0_peer_certificate(handle_.get()));
-  if (SSL_is_server(handle_.get()) == 0 && !rights.is_peer) {
+  if (!is_inbound_ && !rights.is_peer) {
     return {ErrorCode::Unauthorized, "the server does not hold a peer certificate"};
   }
   if (rights == no_rights) {
     return {ErrorCode::Unauthorized, "the certificate names no known role"};
+  }
+  const unsigned char* protocol = nullptr;
+  unsigned protocol_bytes = 0;
+  SSL_get0_alpn_selected(handle_.get(), &protocol, &protocol_bytes);
+  const auto [client_secret, server_secret] = std::exchange(secrets_, {});
+  if (protocol_bytes > 0) {
+    if (!client_secret || !server_secret) {
+      return {ErrorCode::IoError, "OpenSSL has not passed on the secrets of the TLS session"};
+    }
+    compact_.emplace(
+        handle_.get(),
+        TlsRecords(*cipher_, is_inbound_ ? *server_secret : *client_secret,
+                   is_inbound_ ? *client_secret : *server_secret, max_records_per_key_));
+    handle_.reset();
   }
   rights_ = rights;
   is_established_ = true;
@@ -140,13 +228,11 @@ Status TlsSession::continue_handshake() {
 
 Status TlsSession::decrypt_input(std::string_view wire_input, ByteBuffer& plaintext,
                                  ByteBuffer& wire_output) {
+  if (compact_) {
+    return compact_->decrypt_input(*context_, wire_input, plaintext, wire_output);
+  }
   wire_input_ = wire_input;
   wire_output_ = &wire_output;
-  if (!is_established_) {
-    if (Status status = continue_handshake(); !is_established_) {
-      return status;
-    }
-  }
   // Each read returns one whole record, so no plaintext stays in the session.
   while (!wire_input_.empty()) {
     const int byte_count = SSL_read(handle_.get(), plaintext.reserve_tail(SSL3_RT_MAX_PLAIN_LENGTH),
@@ -154,13 +240,9 @@ Status TlsSession::decrypt_input(std::string_view wire_input, ByteBuffer& plaint
     if (byte_count > 0) {
       plaintext.set_size(plaintext.get_size() + byte_count);
     } else if (SSL_want_read(handle_.get()) == 0 || !wire_input_.empty()) {
-      // In TLS 1.3 the server rejects a client certificate after the client's handshake is done.
-      const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
-      const bool is_rejection =
-          (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) ||
-          alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR;
-      return take_error(is_rejection ? ErrorCode::Unauthorized : ErrorCode::IoError,
-                        "the TLS session ended");
+      return take_error(
+          get_alert_error_code(ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET),
+          "the TLS session ended");
     }
   }
   return {};
@@ -169,6 +251,10 @@ Status TlsSession::decrypt_input(std::string_view wire_input, ByteBuffer& plaint
 Status TlsSession::encrypt_output(std::string_view plaintext, ByteBuffer& wire_output) {
   wire_output_ = &wire_output;
   wire_output.reserve_tail(plaintext.size() + plaintext.size() / 512 + 64);  // With record headers.
+  if (compact_) {
+    compact_->get_records().encrypt_data(plaintext, wire_output);
+    return {};
+  }
   if (record_count_ >= max_records_per_key_ &&
       SSL_key_update(handle_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
     record_count_ = 0;  // The write sends the update first.

@@ -149,7 +149,8 @@ CredentialFiles CredentialFiles::read_directory(const std::filesystem::path& dir
   return files;
 }
 
-Result<std::shared_ptr<const TlsContext>> TlsContext::load_files(const CredentialFiles& files) {
+Result<std::shared_ptr<const TlsContext>> TlsContext::load_files(const CredentialFiles& files,
+                                                                 void (*prepare_handle)(SSL_CTX*)) {
   if (!files.status.is_ok()) {
     return files.status;
   }
@@ -185,24 +186,42 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::load_files(const Credentia
   SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
-  enable_certificate_proofs(handle);
+  prepare_handle(handle);
   context->inspect_certificate();
   return std::shared_ptr<const TlsContext>(std::move(context));
 }
 
-TlsContext::Verification TlsContext::build_chain(X509* certificate,
-                                                 STACK_OF(X509) * intermediates) const {
+TlsContext::Verification TlsContext::start_verification(X509* certificate,
+                                                        STACK_OF(X509) * intermediates) const {
   Verification verification(X509_STORE_CTX_new());
   CHECK_INVARIANT(
       verification && X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(get_handle()),
                                           certificate, intermediates) == 1,
       "cannot allocate a certificate verification");
+  return verification;
+}
+
+TlsContext::Verification TlsContext::build_chain(X509* certificate,
+                                                 STACK_OF(X509) * intermediates) const {
+  Verification verification = start_verification(certificate, intermediates);
   X509_STORE_CTX_set_flags(verification.get(), X509_V_FLAG_NO_CHECK_TIME);
   if (X509_verify_cert(verification.get()) != 1) {
     ERR_clear_error();
     verification.reset();
   }
   return verification;
+}
+
+int TlsContext::verify_client(X509* certificate, STACK_OF(X509) * intermediates) const {
+  const Verification verification = start_verification(certificate, intermediates);
+  X509_STORE_CTX_set_default(verification.get(), "ssl_client");
+  X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(verification.get()),
+                                   SSL_CTX_get_security_level(get_handle()));
+  if (X509_verify_cert(verification.get()) == 1) {
+    return X509_V_OK;
+  }
+  ERR_clear_error();
+  return std::max(X509_STORE_CTX_get_error(verification.get()), X509_V_ERR_UNSPECIFIED);
 }
 
 bool TlsContext::is_trusted(X509* certificate, STACK_OF(X509) * intermediates) const {
@@ -213,6 +232,7 @@ void TlsContext::inspect_certificate() {
   X509* certificate = SSL_CTX_get0_certificate(get_handle());
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(get_handle(), &intermediates);
+  rights_ = get_certificate_rights(certificate);
   expiry_time_ = get_end_time(certificate);
   if (const Verification verification = build_chain(certificate, intermediates)) {
     trusts_own_certificate_ = true;
@@ -231,8 +251,7 @@ Status TlsContext::check_replacement(const TlsContext& previous) const {
   if (previous.trusts_own_certificate_ && !trusts_own_certificate_) {
     return {ErrorCode::Unauthorized, "ca.crt lacks the authority that issued tls.crt"};
   }
-  if (get_certificate_rights(certificate) !=
-      get_certificate_rights(SSL_CTX_get0_certificate(previous.get_handle()))) {
+  if (rights_ != previous.rights_) {
     return {ErrorCode::Unauthorized, "tls.crt has another role than the certificate in use"};
   }
   if (get_subject_entry(certificate, NID_organizationalUnitName) == get_role_name(Role::Gateway) &&

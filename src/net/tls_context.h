@@ -33,24 +33,32 @@ struct CredentialFiles {
 class TlsContext {
  public:
   // Reads no file, so an event loop may call it.
-  static Result<std::shared_ptr<const TlsContext>> load_files(const CredentialFiles& files);
+  static Result<std::shared_ptr<const TlsContext>> load_files(const CredentialFiles& files,
+                                                              void (*prepare_handle)(SSL_CTX*));
 
   [[nodiscard]] SSL_CTX* get_handle() const { return handle_.get(); }
+  // Those of its own certificate.
+  [[nodiscard]] Rights get_rights() const { return rights_; }
   // See CredentialStatus::expiry_time.
   [[nodiscard]] std::int64_t get_expiry_time() const { return expiry_time_; }
   // True if one of the authorities has issued certificate, whether or not it has expired since.
   [[nodiscard]] bool is_trusted(X509* certificate, STACK_OF(X509) * intermediates) const;
+  // Checks it as a handshake does. Returns X509_V_OK or the reason for a refusal.
+  [[nodiscard]] int verify_client(X509* certificate, STACK_OF(X509) * intermediates) const;
   // Fails if a running process that replaced previous by this context would lose its connections.
   [[nodiscard]] Status check_replacement(const TlsContext& previous) const;
 
  private:
   using Verification = OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free>;
 
+  [[nodiscard]] Verification start_verification(X509* certificate,
+                                                STACK_OF(X509) * intermediates) const;
   // Returns null unless is_trusted.
   [[nodiscard]] Verification build_chain(X509* certificate, STACK_OF(X509) * intermediates) const;
   void inspect_certificate();
 
   OpensslPointer<SSL_CTX, SSL_CTX_free> handle_;
+  Rights rights_;
   std::int64_t expiry_time_ = 0;
   bool trusts_own_certificate_ = false;
 };

@@ -22,7 +22,7 @@ Status make_distrust_error(const TcpConnection& connection) {
 }  // namespace
 
 void TlsRotation::update_connection(TcpConnection& connection) {
-  if (connection.tls->replace_context(*context_)) {
+  if (connection.tls->replace_context(context_)) {
     unchecked_connections_.push_back(connection.id);
   }
 }

@@ -28,7 +28,7 @@ class TlsRotation {
   TlsRotation(Credentials& credentials, const Slots& slots)
       : credentials_(credentials), slots_(slots), context_(credentials.get_context()) {}
 
-  [[nodiscard]] const TlsContext& get_context() const { return *context_; }
+  [[nodiscard]] const std::shared_ptr<const TlsContext>& get_context() const { return context_; }
   // Call at the end of a handshake, which may have begun before the last reload.
   void update_connection(TcpConnection& connection);
   // Checks at most one connection.

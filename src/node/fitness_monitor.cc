@@ -85,6 +85,16 @@ bool FitnessMonitor::is_short_of_cpu() const {
           (peers_.live_peer_count > 0 && peers_.busy_percent <= max_peer_busy_percent));
 }
 
+// H10: with a further leadership, requests would wait behind these handshakes until they time out.
+bool FitnessMonitor::check_handshakes() {
+  constexpr std::size_t max_handshake_count = 64;  // At most 200 ms of one core.
+  const Instant now = environment_.clock.get_time();
+  if (environment_.transport.get_handshake_count() > max_handshake_count) {
+    backlog_end_time_ = now + 2 * environment_.config.settings.failure_timeout;
+  }
+  return now < backlog_end_time_;
+}
+
 void FitnessMonitor::run_timers(Duration lateness) {
   peers_ = links_.summarize_peers();
   if (environment_.cluster_clock.has_quorum() || !peers_.has_clock_quorum) {
@@ -98,8 +108,9 @@ void FitnessMonitor::run_timers(Duration lateness) {
                            absl::c_any_of(replicas_.get_replicas(), [](const Replica* replica) {
                              return replica->get_leader() != nullptr;
                            }));
+  const bool has_backlog = check_handshakes();
   Fitness fitness = find_fault();
-  if (fitness == Fitness::Fit && peers_.leader_backoff_time > Duration(0)) {
+  if (fitness == Fitness::Fit && (has_backlog || peers_.leader_backoff_time > Duration(0))) {
     fitness = Fitness::Unstable;
   }
   const bool has_changed = fitness != get_fitness();
@@ -120,6 +131,9 @@ std::string FitnessMonitor::describe_problem() const {
     case Fitness::Fit:
       break;
     case Fitness::Unstable:
+      if (peers_.leader_backoff_time <= Duration(0)) {
+        return "many new connections wait for their handshakes";
+      }
       return fmt::format(
           "it must be stable for {} s more after a fault, a pause or a crash",
           std::chrono::ceil<std::chrono::seconds>(peers_.leader_backoff_time).count());

@@ -37,6 +37,8 @@ class FitnessMonitor {
  private:
   [[nodiscard]] Fitness find_fault() const;
   void measure_loop();
+  // Returns whether many connections have recently waited for their handshakes.
+  bool check_handshakes();
   [[nodiscard]] bool is_short_of_cpu() const;
 
   const WorkerEnvironment& environment_;
@@ -47,6 +49,7 @@ class FitnessMonitor {
   PeerSummary peers_;
   // Since then a peer has had a clock quorum, and this node has not.
   std::optional<Instant> clock_quorum_loss_time_;
+  Instant backlog_end_time_;  // See check_handshakes.
   std::function<LoopTimes()> loop_time_source_;
   LoopTimes loop_times_;  // At loop_sample_time_.
   Instant loop_sample_time_;

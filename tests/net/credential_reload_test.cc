@@ -19,14 +19,18 @@ using testing::IsEmpty;
 
 class CredentialReloadTest : public testing::Test {
  protected:
+  explicit CredentialReloadTest(bool is_compact = true) : uses_compact_sessions(is_compact) {}
+
   static fs::path create_authority(const fs::path& path) {
     EXPECT_EQ(create_credentials(path).message, "");
     return path;
   }
 
   Security load_role(Role role) {
-    return *load_security({.credentials_directory = old_root}, role, {},
-                          [this](std::string_view line) { warnings += line; });
+    Security security = *load_security({.credentials_directory = old_root}, role, {},
+                                       [this](std::string_view line) { warnings += line; });
+    security.uses_compact_sessions = uses_compact_sessions;
+    return security;
   }
 
   static void install_certificate(const fs::path& source, const fs::path& target) {
@@ -76,6 +80,7 @@ class CredentialReloadTest : public testing::Test {
     return run_until(pair.loop, [&] { return warnings.find(text) != std::string::npos; });
   }
 
+  const bool uses_compact_sessions;
   TemporaryDirectory directory;
   fs::path old_root = create_authority(directory.get_path() / "old");
   fs::path new_root = create_authority(directory.get_path() / "new");
@@ -85,7 +90,15 @@ class CredentialReloadTest : public testing::Test {
   TransportPair pair{server, client};
 };
 
-TEST_F(CredentialReloadTest, BusyConnectionPresentsItsNewCertificateAndLosesNoFrame) {
+// The parameter says whether the sessions are compact.
+class RotationTest : public testing::WithParamInterface<bool>, public CredentialReloadTest {
+ protected:
+  RotationTest() : CredentialReloadTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Sessions, RotationTest, testing::Bool());
+
+TEST_P(RotationTest, BusyConnectionPresentsItsNewCertificateAndLosesNoFrame) {
   ASSERT_EQ(
       issue_credential(new_root, Role::Client, new_root / "named", {.name = "renewed"}).message,
       "");
@@ -118,7 +131,7 @@ struct DiscardingHandler : StreamHandler {
   ConnectionId connection = ConnectionId::None;
 };
 
-TEST_F(CredentialReloadTest, KeepsOutputThatIsQueuedWhileTheNewCertificateArrivesInParts) {
+TEST_P(RotationTest, KeepsOutputThatIsQueuedWhileTheNewCertificateArrivesInParts) {
   ASSERT_EQ(
       issue_credential(new_root, Role::Client, new_root / "named", {.name = "renewed"}).message,
       "");
@@ -146,14 +159,14 @@ TEST_F(CredentialReloadTest, KeepsOutputThatIsQueuedWhileTheNewCertificateArrive
       run_until(pair.loop, [&] { return pair.client_handler.frames.size() == sent_count; }));
 }
 
-TEST_F(CredentialReloadTest, ClosesConnectionThatKeepsACertificateOfTheRemovedAuthority) {
+TEST_P(RotationTest, ClosesConnectionThatKeepsACertificateOfTheRemovedAuthority) {
   replace_server_authority({});
   ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.client_handler.close_reasons.empty(); }));
   EXPECT_EQ(pair.client_handler.close_reasons[0].code, ErrorCode::Unauthorized);
   EXPECT_THAT(warnings, HasSubstr("refused \"tandemkv client\""));
 }
 
-TEST_F(CredentialReloadTest, ClosesConnectionThatDoesNotAnswerTheCertificateRequest) {
+TEST_P(RotationTest, ClosesConnectionThatDoesNotAnswerTheCertificateRequest) {
   EventLoop stalled_loop;
   TcpTransport stalled_client(stalled_loop, client);
   stalled_client.open_connection(fmt::format("127.0.0.1:{}", pair.port), pair.client_handler);
@@ -167,7 +180,7 @@ TEST_F(CredentialReloadTest, ClosesConnectionThatDoesNotAnswerTheCertificateRequ
   EXPECT_THAT(warnings, HasSubstr("has been removed from ca.crt"));
 }
 
-TEST_F(CredentialReloadTest, KeepsOnlyTheOutboundConnectionWhoseServerProvesANewCertificate) {
+TEST_P(RotationTest, KeepsOnlyTheOutboundConnectionWhoseServerProvesANewCertificate) {
   fs::copy(old_root / "peer", old_root / "leaked");
   trust_authorities("leaked", {old_root, new_root});
   DiscardingHandler leaked_handler;

@@ -203,7 +203,8 @@ TEST(ConnectionLimiterTest, BoundsConnectionsByMemoryAndKeepsRoomForPeers) {
   std::vector<TcpConnection> connections(402);
   const auto add_connection = [&](int descriptor) {
     connections[descriptor].id = static_cast<ConnectionId>(descriptor);
-    return limiter.add_connection(connections[descriptor], descriptor);
+    limiter.add_connection(connections[descriptor], descriptor);
+    return limiter.find_displaced_connection();
   };
   std::size_t client_count = 0;
   for (int descriptor = 1; descriptor <= 400; ++descriptor) {

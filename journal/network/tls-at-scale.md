@@ -1,0 +1,39 @@
+# TLS at scale
+
+## Problem
+
+With TLS and 5,000 clients, the planned restart of one node failed 20,000 requests over 30 s. A handshake took milliseconds on the event loop. The node
+took its leaderships back after `leader_return_delay`, whatever its queue of handshakes. Clients closed a connection after 2 s of silence and began again,
+and the node's own peer links waited in the same queue for 3 to 9 s. A connection also held 24 KiB, so 4 GiB admitted 20,650 clients.
+
+The test machines' OpenSSL configuration prefers P-384, whose generic code in OpenSSL 3.0 takes 0.77 ms per operation against 0.034 ms for X25519.
+That configuration is the operator's policy, and OpenSSL's own default already starts with X25519, so the programs set no order of groups.
+
+## Decisions
+
+| Cause | Change |
+|---|---|
+| Handshakes on the event loop | `HandshakeRunner` runs each step on a worker thread. It peeks at the socket, and afterwards discards the bytes that OpenSSL took, so data behind the handshake needs no second path |
+| Peers wait behind clients | An ALPN offer marks their ClientHello, and they have threads of their own. A false claim only gains what every client had before |
+| Clients connect when the leadership returns | A client that uses a shard connects to a voter that it has lost, that is new, or that is the preferred leader (H10) |
+| The leadership returns into a backlog | The node is unstable while more than 64 handshakes are unfinished (H10). That state exists in 0.3.3, so old leaders respect it |
+| Clients repeat handshakes | After a failed connection, a running handshake is no silence. The first connection keeps its 2 s, which detect a frozen node |
+| 20 KiB and several microseconds in OpenSSL's session | `TlsRecords` takes the traffic secrets over after the handshake |
+
+Reconnecting on a timer was the first idea. It polls dead nodes for ever, and misses added nodes. Connecting when a shard is used has a better property: handshakes then arrive
+before the transfer at least as fast as after it, so a short queue before it predicts a short one after it.
+
+## The record layer
+
+OpenSSL 3.0 cannot shrink an established session, and the kernel's TLS needs a module and moves the memory into the kernel. The record layer of TLS 1.3 is 150 lines, and
+a test compares its output with OpenSSL's byte for byte. The cost is that post-handshake authentication needs the transcript, so these sessions use the existing certificate proof in both
+directions. The signed text then needs the direction: otherwise a holder of a leaked peer key could return the server's new proof as its own.
+
+Encrypting 128 bytes with one of 20,000 random keys, one run each:
+
+| AES-GCM | ns, 128-bit key | ns, 256-bit key | Bytes per key |
+|---|---|---|---|
+| One EVP context and one key, for comparison | 261 | 278 | |
+| An EVP context per key | 972 | 939 | 1,167 |
+| One EVP context, with a key schedule per message | 625 | 675 | 32 |
+| The same through the provider's functions (chosen) | 426 | 439 | 32 |
