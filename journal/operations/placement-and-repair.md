@@ -34,7 +34,8 @@ The slowest planning step took 24 ms, on an event loop. Known costs:
 A controller at the metadata leader would need a link to each of 2,000 nodes, and state that survives
 its failover. It was not built. Shard leaders already know which peers are silent and when a view
 has settled, so they report both by compare-and-set. Each change runs the pure planner and starts the
-next moves, and the map holds the moves in progress, which makes the throttle global.
+next moves, and the map holds the moves in progress, which makes the throttle global. At hundreds of nodes the reports competed, so the metadata leader
+now [applies them in batches](moves-at-scale.md), and the planner is faster than measured here.
 
 Nodes poll, with a conditional read that returns nothing unless the map is newer. At 2,000 nodes the
 node list is 57 KB and the placement 4 KB, so they are separate fields and a move sends only the

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t min_clock_count = 15;
 // So the loss of the largest zone leaves a majority with some reserve, if there are three zones.
 constexpr std::size_t max_zone_percent = 40;
+// Likewise for the two largest, if there are five zones and shards survive the loss of two.
+constexpr std::size_t max_zone_pair_percent = 45;
 
 std::vector<const MapNode*> list_undrained_nodes(const ClusterMap& map) {
   std::vector<const MapNode*> nodes;
@@ -55,6 +57,19 @@ std::set<NodeId> list_shard_peers(const ClusterMap& map, NodeId node_id) {
   return peers;
 }
 
+bool depends_on_few_zones(const std::map<std::string, std::size_t>& count_by_zone,
+                          std::size_t clock_count, std::size_t replica_count) {
+  std::size_t largest = 0;
+  std::size_t second_largest = 0;
+  for (const auto& [zone, count] : count_by_zone) {
+    second_largest = std::max(second_largest, std::min(largest, count));
+    largest = std::max(largest, count);
+  }
+  return 100 * largest > max_zone_percent * clock_count ||
+         (std::min(count_by_zone.size(), replica_count) >= 5 &&
+          100 * (largest + second_largest) > max_zone_pair_percent * clock_count);
+}
+
 }  // namespace
 
 ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id) {
@@ -63,14 +78,17 @@ ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id) {
   const NodeId own_clock = peers.clock_by_node.try_emplace(node_id, node_id).first->second;
   const auto get_clock = [&](const MapNode* node) { return peers.clock_by_node.at(node->id); };
   // Nodes with neighboring ids are likely to fail together.
-  absl::c_sort(nodes, [&](const MapNode* left, const MapNode* right) {
-    return std::pair(hash_bytes(encode_to_string(node_id, left->id)), left->id) <
-           std::pair(hash_bytes(encode_to_string(node_id, right->id)), right->id);
-  });
+  std::vector<std::pair<std::uint64_t, const MapNode*>> order;
+  order.reserve(nodes.size());
+  for (const MapNode* node : nodes) {
+    order.emplace_back(hash_bytes(encode_to_string(node_id, node->id)), node);
+  }
+  absl::c_sort(order);  // The nodes of the map are in the order of their ids.
   std::map<std::string, std::size_t> count_by_zone;
   std::vector<std::size_t*> zone_counts;  // Of each of nodes.
-  for (const MapNode* node : nodes) {
-    zone_counts.push_back(&count_by_zone[normalize_zone(node->zone)]);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index] = order[index].second;
+    zone_counts.push_back(&count_by_zone[normalize_zone(nodes[index]->zone)]);
   }
   std::set<NodeId> clocks;
   std::set<NodeId> linked_nodes;
@@ -92,11 +110,11 @@ ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id) {
   clocks.insert(own_clock);  // The node may be drained.
   // Each further clock is of the zone that has the fewest.
   while (clocks.size() < min_clock_count ||
-         100 * max_zone_count > max_zone_percent * clocks.size()) {
+         depends_on_few_zones(count_by_zone, clocks.size(), map.placement.front().size())) {
     std::size_t best_index = nodes.size();
     for (std::size_t index = 0; index < nodes.size(); ++index) {
-      if (!clocks.contains(get_clock(nodes[index])) &&
-          (best_index == nodes.size() || *zone_counts[index] < *zone_counts[best_index])) {
+      if ((best_index == nodes.size() || *zone_counts[index] < *zone_counts[best_index]) &&
+          !clocks.contains(get_clock(nodes[index]))) {
         best_index = index;
       }
     }
@@ -114,9 +132,10 @@ ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id) {
     }
   }
   if (const MapNode* self = map.find_node(node_id); self != nullptr && count_by_zone.size() > 1) {
-    for (const MapNode* node : nodes) {
-      if (normalize_zone(node->zone) == normalize_zone(self->zone)) {
-        peers.zone_clocks.insert(get_clock(node));
+    const std::size_t* const own_zone_count = &count_by_zone[normalize_zone(self->zone)];
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      if (zone_counts[index] == own_zone_count) {
+        peers.zone_clocks.insert(get_clock(nodes[index]));
       }
     }
   }

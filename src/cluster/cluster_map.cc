@@ -5,26 +5,31 @@
 #include <string_view>
 
 namespace tandemkv {
-namespace {
 
-template <typename Item, typename Key>
-const Item* find_item(const std::vector<Item>& items, Key Item::*member, Key key) {
-  const auto found = std::find_if(items.begin(), items.end(),
-                                  [&](const Item& item) { return item.*member == key; });
-  return found == items.end() ? nullptr : &*found;
+const MapNode* ClusterMap::find_node(NodeId id) const {
+  const auto node = std::ranges::lower_bound(nodes, id, {}, &MapNode::id);
+  return node == nodes.end() || node->id != id ? nullptr : &*node;
 }
 
-}  // namespace
-
-const MapNode* ClusterMap::find_node(NodeId id) const { return find_item(nodes, &MapNode::id, id); }
-
 const Evacuation* ClusterMap::find_evacuation(NodeId id) const {
-  return find_item(evacuations, &Evacuation::node, id);
+  const auto evacuation = std::ranges::find(evacuations, id, &Evacuation::node);
+  return evacuation == evacuations.end() ? nullptr : &*evacuation;
 }
 
 const ReplicaMove* ClusterMap::find_move(ShardId shard) const {
   const auto move = std::ranges::find(moves.rbegin(), moves.rend(), shard, &ReplicaMove::shard);
   return move == moves.rend() ? nullptr : &*move;
+}
+
+std::uint64_t ClusterMap::get_move_version(ShardId shard) const {
+  return to_integer(shard) < move_versions.size() ? move_versions[to_integer(shard)] : version;
+}
+
+void ClusterMap::record_move_change(ShardId shard) {
+  if (cluster_version >= 4) {
+    move_versions.resize(placement.size(), version);
+    move_versions[to_integer(shard)] = version + 1;
+  }
 }
 
 bool ClusterMap::is_move_source(ShardId shard, NodeId node) const {

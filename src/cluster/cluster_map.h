@@ -78,11 +78,19 @@ struct ClusterMap {
   std::vector<NodeId> upgraded_nodes;  // They have reported a later cluster version.
   // I6, sorted: their leaders have reported a conversion below current_cluster_version.
   std::vector<ShardId> searched_shards;
+  // V13, by shard: no later map has changed its moves. Empty before the first move of cluster
+  // version 4, since earlier programs would not update it.
+  std::vector<std::uint64_t> move_versions;
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
   [[nodiscard]] const Evacuation* find_evacuation(NodeId id) const;
   [[nodiscard]] const ReplicaMove* find_move(ShardId shard) const;  // Its last one.
+
+  // Every map from this version on has the present members and moves of shard.
+  [[nodiscard]] std::uint64_t get_move_version(ShardId shard) const;
+  // Call when the next version changes the moves of shard.
+  void record_move_change(ShardId shard);
 
   [[nodiscard]] bool is_move_source(ShardId shard, NodeId node) const;
   // The nodes that keep cluster_version below current_cluster_version.
@@ -102,6 +110,7 @@ struct ClusterMap {
     visit.visit_added(self.full_nodes);
     visit.visit_added(self.unconverted_shards);
     visit.visit_added(self.cluster_version, self.upgraded_nodes, self.searched_shards);
+    visit.visit_added(self.move_versions);
   }
 };
 

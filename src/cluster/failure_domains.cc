@@ -68,10 +68,8 @@ const std::string* find_majority_label(const ClusterMap& map, const std::vector<
                                        std::string (*normalize_name)(std::string_view)) {
   std::map<std::string, std::size_t> counts;
   for (const NodeId member : members) {
-    const auto node =
-        absl::c_partition_point(map.nodes, [&](const MapNode& item) { return item.id < member; });
-    if (node != map.nodes.end() && node->id == member &&
-        ++counts[normalize_name((*node).*label)] > members.size() / 2) {
+    if (const MapNode* node = map.find_node(member);
+        node != nullptr && ++counts[normalize_name((*node).*label)] > members.size() / 2) {
       return &((*node).*label);
     }
   }

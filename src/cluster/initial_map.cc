@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/placement_model.h"
+#include "cluster/preferred_leaders.h"
 #include "common/check.h"
 
 namespace tandemkv {
@@ -29,7 +30,7 @@ ClusterMap make_initial_map(const ClusterConfig& config) {
       model.add_replica(shard, model.choose_target(shard, no_node_index).node);
     }
   }
-  model.balance_leaders();
+  choose_initial_leaders(model);
   map.placement = model.get_placement();
   return map;
 }

@@ -1,9 +1,12 @@
 #include "cluster/map_change.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "cluster/failure_domains.h"
 #include "cluster/move_planner.h"
+#include "cluster/preferred_leaders.h"
 #include "common/check.h"
 #include "common/keys.h"
 #include "common/name_normalization.h"
@@ -15,10 +18,21 @@ void erase_evacuation(ClusterMap& map, NodeId node) {
   std::erase_if(map.evacuations, [&](const Evacuation& item) { return item.node == node; });
 }
 
-Status check_address(const ClusterMap& map, const MapNode& new_node) {
+// Call after all changes, since nodes may have exchanged their addresses.
+Status check_addresses(const ClusterMap& map, const std::vector<MapChange>& changes) {
+  absl::flat_hash_map<std::string, std::vector<NodeId>> new_nodes;
+  for (const MapChange& change : changes) {
+    if (change.new_node.id != NodeId::None) {
+      new_nodes[normalize_address(change.new_node.address)].push_back(change.new_node.id);
+    }
+  }
+  if (new_nodes.empty()) {
+    return {};
+  }
   for (const MapNode& node : map.nodes) {
-    if (node.id != new_node.id &&
-        normalize_address(node.address) == normalize_address(new_node.address)) {
+    if (const auto item = new_nodes.find(normalize_address(node.address));
+        item != new_nodes.end() &&
+        std::ranges::any_of(item->second, [&](NodeId id) { return id != node.id; })) {
       return make_error(ErrorCode::InvalidArgument, "node {} already has address {}", node.id,
                         quote_bytes(node.address));
     }
@@ -142,6 +156,11 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       map.full_nodes.clear();
       balance_leaders(map);
       break;
+    case MapChangeKind::BalanceFirstLeaders:
+      if (map.version == 0) {
+        balance_leaders(map);
+      }
+      break;
     case MapChangeKind::ReportLost:
       if (can_report_lost(map, change.node)) {
         map.evacuations.push_back({change.node, EvacuationReason::Lost});
@@ -179,10 +198,12 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       record_version_report(map, change.node);
       break;
     case MapChangeKind::CompleteMove:
-      if (map.version == change.map_version && map.find_move(change.shard) != nullptr &&
+      if (change.map_version >= map.get_move_version(change.shard) &&
+          map.find_move(change.shard) != nullptr &&
           has_same_members(map.placement[to_integer(change.shard)], change.members)) {
         std::erase_if(map.moves,
                       [&](const ReplicaMove& move) { return move.shard == change.shard; });
+        map.record_move_change(change.shard);
       }
       break;
   }
@@ -225,6 +246,8 @@ const char* get_map_change_name(MapChangeKind kind) {
       return "report_converted";
     case MapChangeKind::ReportVersion:
       return "report_version";
+    case MapChangeKind::BalanceFirstLeaders:
+      return "balance_first_leaders";
   }
   return "";
 }
@@ -237,13 +260,8 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
       return status;
     }
   }
-  // After all changes, since nodes may have exchanged their addresses.
-  for (const MapChange& change : changes) {
-    if (Status status =
-            change.new_node.id != NodeId::None ? check_address(map, change.new_node) : Status();
-        !status.is_ok()) {
-      return status;
-    }
+  if (Status status = check_addresses(map, changes); !status.is_ok()) {
+    return status;
   }
   const bool keeps_tolerance =
       std::any_of(changes.begin(), changes.end(), [](const MapChange& change) {
@@ -256,8 +274,9 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
     return status;
   }
   for (const ReplicaMove& move : std::vector(map.moves)) {
-    if (move == *map.find_move(move.shard) && map.find_evacuation(move.target) != nullptr &&
-        previous_map.find_evacuation(move.target) == nullptr) {
+    if (map.find_evacuation(move.target) != nullptr &&
+        previous_map.find_evacuation(move.target) == nullptr &&
+        move == *map.find_move(move.shard)) {
       cancel_move(map, move);
     }
   }

@@ -17,16 +17,23 @@ enum class MapChangeKind : std::uint8_t {
   Rebalance,       // Restores even preferred leaders, and tries full nodes again.
   ChangeSettings,  // Applies assignments to the stored settings.
   // Reports from nodes.
-  ReportLost,       // node has been silent for repair_delay.
-  ReportReturned,   // node is running.
-  CompleteMove,     // The voters of shard are members.
-  AssignId,         // N5: gives cluster_id and assignments to a cluster that has no id.
-  ReportUpgraded,   // node has stored the id.
-  ReportFull,       // The move of shard does not fit on node.
-  ReportSpace,      // node has space for a move again.
-  ReportConverted,  // I6: the idempotency keys of shard have the present format.
-  ReportVersion,    // J1: the program of node has current_cluster_version.
+  ReportLost,           // node has been silent for repair_delay.
+  ReportReturned,       // node is running.
+  CompleteMove,         // The voters of shard are members.
+  AssignId,             // N5: gives cluster_id and assignments to a cluster that has no id.
+  ReportUpgraded,       // node has stored the id.
+  ReportFull,           // The move of shard does not fit on node.
+  ReportSpace,          // node has space for a move again.
+  ReportConverted,      // I6: the idempotency keys of shard have the present format.
+  ReportVersion,        // J1: the program of node has current_cluster_version.
+  BalanceFirstLeaders,  // Spreads the leaders of the initial map over the zones.
 };
+
+// True for the reports that cannot fail, and need no arguments but node, shard, members and
+// map_version.
+inline bool is_plain_report(MapChangeKind kind) {
+  return kind >= MapChangeKind::ReportLost && kind != MapChangeKind::AssignId;
+}
 
 // Returns an empty string for a value that is no kind.
 const char* get_map_change_name(MapChangeKind kind);
@@ -40,7 +47,8 @@ struct MapChange {
   bool allows_reduced_tolerance = false;  // See check_remaining_tolerance.
   ClusterId cluster_id = ClusterId::None;
   std::vector<std::string> assignments;
-  std::uint64_t map_version = 0;  // Of CompleteMove, which any other version ignores (V13).
+  // Of CompleteMove, which is ignored if a later map has changed the shard's moves (V13).
+  std::uint64_t map_version = 0;
 };
 
 // Applies changes and starts the moves that the limits allow; does not advance map.version. Every

@@ -17,10 +17,8 @@ std::vector<ReplicaMove> plan_moves(const ClusterMap& map, std::size_t max_move_
 void cancel_move(ClusterMap& map, ReplicaMove move);
 
 // Redirects moves to evacuated nodes, then adds planned moves to map.placement and map.moves while
-// no node sends or receives more than max_moves_per_node.
+// no node sends or receives more than max_moves_per_node. Its work is bounded, so a further call
+// may start more.
 void start_moves(ClusterMap& map, std::size_t max_moves_per_node);
-
-// Chooses preferred leaders so that nodes lead equally many shards, with few transfers.
-void balance_leaders(ClusterMap& map);
 
 }  // namespace tandemkv

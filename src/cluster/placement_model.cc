@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string>
+#include <string_view>
 #include <tuple>
 
 #include "common/check.h"
@@ -21,36 +22,47 @@ std::size_t get_even_share(std::size_t replica_count, std::size_t domain_count) 
 PlacementModel::PlacementModel(const ClusterMap& map, std::size_t replica_count,
                                bool normalizes_names)
     : members_(map.placement.size()) {
-  // A host or zone is identified by the index of its first node, so that names do not matter.
-  absl::flat_hash_map<std::string, std::size_t> hosts;
-  absl::flat_hash_map<std::string, std::size_t> zones;
+  // Hosts and zones are numbered in the order of their first nodes, so that names do not matter.
+  absl::flat_hash_map<std::string, std::uint32_t> hosts;
+  absl::flat_hash_map<std::string, std::uint32_t> zones;
+  absl::flat_hash_map<std::string_view, std::uint32_t> zones_by_spelling;
+  nodes_.reserve(map.nodes.size());
   for (const MapNode& node : map.nodes) {
-    const NodeIndex index = nodes_.size();
+    const auto index = static_cast<std::uint32_t>(nodes_.size());
     const std::string host = normalizes_names ? normalize_host(node.host) : node.host;
-    const std::string zone = normalizes_names ? normalize_zone(node.zone) : node.zone;
-    nodes_.push_back(
-        {.id = node.id,
-         .host = node.host.empty() ? index : hosts.try_emplace(host, index).first->second,
-         .zone = zones.try_emplace(zone, index).first->second,
-         .is_full = std::ranges::count(map.full_nodes, node.id) > 0});
+    const auto [zone, is_new] = zones_by_spelling.try_emplace(node.zone);
+    if (is_new) {
+      const std::string name = normalizes_names ? normalize_zone(node.zone) : node.zone;
+      zone->second = zones.try_emplace(name, zones.size()).first->second;
+    }
+    nodes_.push_back({.id = node.id, .is_full = std::ranges::count(map.full_nodes, node.id) > 0});
+    locations_.push_back(
+        {node.host.empty() ? index : hosts.try_emplace(host, index).first->second, zone->second});
   }
   for (const Evacuation& evacuation : map.evacuations) {
-    nodes_[get_node_index(evacuation.node)].is_active = false;
+    locations_[get_node_index(evacuation.node)].is_active = false;
   }
   absl::flat_hash_set<std::size_t> active_hosts;
   absl::flat_hash_set<std::size_t> active_zones;
-  for (const ModelNode& node : nodes_) {
-    if (node.is_active) {
-      active_hosts.insert(node.host);
-      active_zones.insert(node.zone);
+  for (const NodeLocation& location : locations_) {
+    if (location.is_active) {
+      active_hosts.insert(location.host);
+      active_zones.insert(location.zone);
     }
   }
   host_share_ = get_even_share(replica_count, active_hosts.size());
   zone_share_ = get_even_share(replica_count, active_zones.size());
   assign_ranks();
   for (std::size_t shard = 0; shard < members_.size(); ++shard) {
+    members_[shard].reserve(replica_count);
     for (const NodeId id : map.placement[shard]) {
-      add_replica(shard, get_node_index(id));
+      attach_shard(shard, members_[shard].emplace_back(get_node_index(id)));
+    }
+  }
+  targets_by_zone_.resize(zones.size());
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (accepts_replicas(node)) {
+      targets_by_zone_[locations_[node].zone].insert(get_load_key(node));
     }
   }
 }
@@ -60,14 +72,18 @@ void PlacementModel::assign_ranks() {
   absl::flat_hash_map<std::pair<std::size_t, std::size_t>, std::size_t> zone_layer_sizes;
   std::vector<std::tuple<std::size_t, std::size_t, std::size_t, NodeIndex>> order;
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    const ModelNode& node = nodes_[index];
-    const std::size_t layer = host_sizes[node.host]++;
-    order.emplace_back(layer, zone_layer_sizes[{node.zone, layer}]++, node.zone, index);
+    const NodeLocation& location = locations_[index];
+    const std::size_t layer = host_sizes[location.host]++;
+    order.emplace_back(layer, zone_layer_sizes[{location.zone, layer}]++, location.zone, index);
   }
   std::sort(order.begin(), order.end());
   for (std::size_t rank = 0; rank < order.size(); ++rank) {
-    nodes_[std::get<3>(order[rank])].rank = rank;
+    nodes_[nodes_by_rank_.emplace_back(std::get<3>(order[rank]))].rank = rank;
   }
+}
+
+PlacementModel::LoadKey PlacementModel::get_load_key(NodeIndex node) const {
+  return {nodes_[node].shards.size(), nodes_[node].rank};
 }
 
 NodeIndex PlacementModel::get_node_index(NodeId id) const {
@@ -85,9 +101,9 @@ DomainCounts PlacementModel::count_neighbors(std::size_t shard, NodeIndex ignore
                                              NodeIndex node) const {
   DomainCounts counts;
   for (const NodeIndex member : members_[shard]) {
-    if (member != ignored && nodes_[member].is_active) {
-      counts.host += nodes_[member].host == nodes_[node].host ? 1 : 0;
-      counts.zone += nodes_[member].zone == nodes_[node].zone ? 1 : 0;
+    if (member != ignored && is_active(member)) {
+      counts.host += locations_[member].host == locations_[node].host ? 1 : 0;
+      counts.zone += locations_[member].zone == locations_[node].zone ? 1 : 0;
     }
   }
   return counts;
@@ -96,6 +112,7 @@ DomainCounts PlacementModel::count_neighbors(std::size_t shard, NodeIndex ignore
 Placement PlacementModel::get_placement() const {
   Placement placement(members_.size());
   for (std::size_t shard = 0; shard < members_.size(); ++shard) {
+    placement[shard].reserve(members_[shard].size());
     for (const NodeIndex member : members_[shard]) {
       placement[shard].push_back(nodes_[member].id);
     }
@@ -115,126 +132,116 @@ Candidate PlacementModel::rate_target(std::size_t shard, NodeIndex source, NodeI
                       .rank = nodes_[node].rank,
                       .node = node};
   for (const NodeIndex member : members_[shard]) {
-    if (member != source &&
-        (candidate.replica_count == 0 || !shared_shard_counts_.contains({member, node}))) {
+    if (member != source && !nodes_[node].shared_shard_counts.contains(member)) {
       ++candidate.new_peer_count;
     }
   }
   return candidate;
 }
 
-Candidate PlacementModel::choose_target(std::size_t shard, NodeIndex source) const {
+// All nodes of a zone have the same excess in that zone, so its first node without an excess on its
+// host is its best.
+Candidate PlacementModel::find_lightest_target(std::size_t shard, NodeIndex source) const {
   Candidate best;
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    const bool has_best = best.node != no_node_index;
-    const bool is_dominated = has_best && best.excess == DomainCounts{} &&
-                              nodes_[node].shards.size() > best.replica_count;
-    if (accepts_replicas(node) && !is_dominated && !is_member(shard, node)) {
-      const Candidate candidate = rate_target(shard, source, node);
-      best = has_best ? std::min(best, candidate) : candidate;
+  const auto search_zones = [&](bool has_excess) {
+    for (const absl::btree_set<LoadKey>& targets : targets_by_zone_) {
+      for (const auto& [replica_count, rank] : targets) {
+        const NodeIndex node = nodes_by_rank_[rank];
+        const Candidate candidate{get_excess(shard, source, node), replica_count, 0, rank, node};
+        if ((candidate.excess.zone > 0) != has_excess) {
+          break;
+        }
+        if (!is_member(shard, node)) {
+          best = best.node == no_node_index ? candidate : std::min(best, candidate);
+          if (candidate.excess.host == 0) {
+            break;
+          }
+        }
+      }
+    }
+  };
+  search_zones(false);
+  if (best.node == no_node_index || best.excess.host > 0) {
+    search_zones(true);
+  }
+  return best;
+}
+
+// Only a peer of a member can be better than the lightest node.
+Candidate PlacementModel::choose_target(std::size_t shard, NodeIndex source) const {
+  Candidate best = find_lightest_target(shard, source);
+  if (best.node == no_node_index) {
+    return best;
+  }
+  best = rate_target(shard, source, best.node);
+  for (const NodeIndex member : members_[shard]) {
+    // A node without new peers is the lightest, or a peer of every member but source.
+    if (best.new_peer_count == 0) {
+      break;
+    }
+    if (member == source) {
+      continue;
+    }
+    for (const auto& [peer, count] : nodes_[member].shared_shard_counts) {
+      if (nodes_[peer].shards.size() == best.replica_count && accepts_replicas(peer) &&
+          !is_member(shard, peer)) {
+        best = std::min(best, rate_target(shard, source, peer));
+      }
     }
   }
   return best;
 }
 
+std::size_t PlacementModel::get_min_replica_count() const {
+  std::size_t count = SIZE_MAX;
+  for (const absl::btree_set<LoadKey>& targets : targets_by_zone_) {
+    count = targets.empty() ? count : std::min<std::size_t>(count, targets.begin()->first);
+  }
+  return count;
+}
+
 void PlacementModel::update_shared_counts(std::size_t shard, NodeIndex node, int change) {
   for (const NodeIndex member : members_[shard]) {
-    for (const auto& pair : {std::pair(member, node), std::pair(node, member)}) {
-      if (member != node && (shared_shard_counts_[pair] += change) == 0) {
-        shared_shard_counts_.erase(pair);
+    for (const auto& [owner, peer] : {std::pair(member, node), std::pair(node, member)}) {
+      if (auto& counts = nodes_[owner].shared_shard_counts;
+          member != node && (counts[peer] += change) == 0) {
+        counts.erase(peer);
       }
     }
   }
 }
 
-void PlacementModel::add_replica(std::size_t shard, NodeIndex node) {
-  members_[shard].push_back(node);
+void PlacementModel::attach_shard(std::size_t shard, NodeIndex node) {
   nodes_[node].shards.push_back(shard);
   update_shared_counts(shard, node, 1);
 }
 
+void PlacementModel::reorder_target(NodeIndex node, LoadKey previous_key) {
+  if (auto& targets = targets_by_zone_[locations_[node].zone]; targets.erase(previous_key) != 0) {
+    targets.insert(get_load_key(node));
+  }
+}
+
+void PlacementModel::add_replica(std::size_t shard, NodeIndex node) {
+  const LoadKey key = get_load_key(node);
+  members_[shard].push_back(node);
+  attach_shard(shard, node);
+  reorder_target(node, key);
+}
+
 void PlacementModel::move_replica(std::size_t shard, NodeIndex source, NodeIndex target) {
+  const LoadKey source_key = get_load_key(source);
+  const LoadKey target_key = get_load_key(target);
   update_shared_counts(shard, source, -1);
   std::erase(nodes_[source].shards, shard);
   std::replace(members_[shard].begin(), members_[shard].end(), source, target);
-  nodes_[target].shards.push_back(shard);
-  update_shared_counts(shard, target, 1);
+  attach_shard(shard, target);
+  reorder_target(source, source_key);
+  reorder_target(target, target_key);
 }
 
-void PlacementModel::balance_leaders() {
-  std::vector<std::size_t> leader_counts(nodes_.size());
-  for (std::size_t shard = 0; shard + 1 < members_.size(); ++shard) {
-    ++leader_counts[members_[shard].front()];
-  }
-  for (bool has_changed = true; has_changed;) {
-    has_changed = false;
-    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-      has_changed |= leader_counts[node] > 0 && shed_leadership(node, leader_counts);
-    }
-  }
-  spread_leaders_over_hosts(leader_counts);
-}
-
-// Nodes may still differ by one leader, and those with more should not share a host.
-void PlacementModel::spread_leaders_over_hosts(std::vector<std::size_t>& leader_counts) {
-  std::vector<std::size_t> host_sizes(nodes_.size());
-  std::vector<std::size_t> host_leader_counts(nodes_.size());
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    host_sizes[nodes_[node].host] += nodes_[node].is_active ? 1 : 0;
-    host_leader_counts[nodes_[node].host] += leader_counts[node];
-  }
-  for (bool has_changed = true; std::exchange(has_changed, false);) {
-    for (std::size_t shard = 0; shard + 1 < members_.size(); ++shard) {
-      NodeIndex& leader = members_[shard].front();
-      for (NodeIndex& member : members_[shard]) {
-        const std::size_t source = nodes_[leader].host;
-        const std::size_t target = nodes_[member].host;
-        if (nodes_[member].is_active && leader_counts[member] < leader_counts[leader] &&
-            (host_leader_counts[target] + 1) * host_sizes[source] <=
-                (host_leader_counts[source] - 1) * host_sizes[target]) {
-          --leader_counts[leader];
-          ++leader_counts[member];
-          --host_leader_counts[source];
-          ++host_leader_counts[target];
-          std::swap(leader, member);
-          has_changed = true;
-        }
-      }
-    }
-  }
-}
-
-// Finds a shortest chain of leader transfers from start to an active node that leads at least two
-// shards fewer (any active node if start is evacuated), and applies it.
-bool PlacementModel::shed_leadership(NodeIndex start, std::vector<std::size_t>& leader_counts) {
-  absl::flat_hash_map<NodeIndex, std::size_t> incoming_shards = {{start, 0}};
-  std::vector<NodeIndex> queue = {start};
-  for (std::size_t head = 0; head < queue.size(); ++head) {
-    const NodeIndex node = queue[head];
-    if (node != start &&
-        (!nodes_[start].is_active || leader_counts[node] + 2 <= leader_counts[start])) {
-      --leader_counts[start];
-      ++leader_counts[node];
-      for (NodeIndex leader = node; leader != start;) {
-        std::vector<NodeIndex>& members = members_[incoming_shards[leader]];
-        const auto position = std::find(members.begin(), members.end(), leader);
-        std::iter_swap(members.begin(), position);
-        leader = *position;
-      }
-      return true;
-    }
-    for (const std::size_t shard : nodes_[node].shards) {
-      if (shard + 1 == members_.size() || members_[shard].front() != node) {
-        continue;
-      }
-      for (const NodeIndex member : members_[shard]) {
-        if (nodes_[member].is_active && incoming_shards.try_emplace(member, shard).second) {
-          queue.push_back(member);
-        }
-      }
-    }
-  }
-  return false;
+void PlacementModel::set_leader(std::size_t shard, NodeIndex node) {
+  std::iter_swap(members_[shard].begin(), std::ranges::find(members_[shard], node));
 }
 
 }  // namespace tandemkv

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <compare>
 #include <cstddef>
+#include <cstdint>
 #include <limits>
 #include <utility>
 #include <vector>
@@ -35,6 +37,13 @@ struct Candidate {
   auto operator<=>(const Candidate&) const = default;
 };
 
+// Hosts and zones are numbered below the number of nodes.
+struct NodeLocation {
+  std::uint32_t host = 0;
+  std::uint32_t zone = 0;
+  bool is_active = true;  // It is not evacuated.
+};
+
 // A mutable placement with the indexes that initial placement and move planning share.
 // A change to its choices changes the initial placement, on which all nodes must agree.
 class PlacementModel {
@@ -44,9 +53,12 @@ class PlacementModel {
 
   [[nodiscard]] NodeIndex get_node_index(NodeId id) const;
   [[nodiscard]] NodeId get_node_id(NodeIndex node) const { return nodes_[node].id; }
-  [[nodiscard]] bool is_active(NodeIndex node) const { return nodes_[node].is_active; }
+  [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
+  [[nodiscard]] std::size_t get_data_shard_count() const { return members_.size() - 1; }
+  [[nodiscard]] const NodeLocation& get_location(NodeIndex node) const { return locations_[node]; }
+  [[nodiscard]] bool is_active(NodeIndex node) const { return locations_[node].is_active; }
   [[nodiscard]] bool accepts_replicas(NodeIndex node) const {
-    return nodes_[node].is_active && !nodes_[node].is_full;
+    return is_active(node) && !nodes_[node].is_full;
   }
   [[nodiscard]] const std::vector<std::size_t>& get_shards(NodeIndex node) const {
     return nodes_[node].shards;
@@ -65,31 +77,38 @@ class PlacementModel {
   [[nodiscard]] Candidate rate_target(std::size_t shard, NodeIndex source, NodeIndex node) const;
   // Returns the best node that accepts a replica of shard, or else one with no_node_index.
   [[nodiscard]] Candidate choose_target(std::size_t shard, NodeIndex source) const;
+  // Much cheaper than choose_target, with the same excess and replica_count. It ignores peers.
+  [[nodiscard]] Candidate find_lightest_target(std::size_t shard, NodeIndex source) const;
+  // Over the nodes that accept replicas. Returns SIZE_MAX if there is none.
+  [[nodiscard]] std::size_t get_min_replica_count() const;
 
   void add_replica(std::size_t shard, NodeIndex node);
   void move_replica(std::size_t shard, NodeIndex source, NodeIndex target);
-  // Reorders members until the data shards' leaders are as even as the replicas allow.
-  void balance_leaders();
+  // Precondition: node is a member of shard.
+  void set_leader(std::size_t shard, NodeIndex node);
 
  private:
   struct ModelNode {
     NodeId id = NodeId::None;
-    std::size_t host = 0;
-    std::size_t zone = 0;
     std::size_t rank = 0;  // In an order in which neighbors differ in zone and host.
-    bool is_active = true;
     bool is_full = false;
     std::vector<std::size_t> shards;
+    absl::flat_hash_map<NodeIndex, int> shared_shard_counts;  // By peer. None is 0.
   };
+  // The replica count and the rank of a node.
+  using LoadKey = std::pair<std::uint32_t, std::uint32_t>;
 
   void assign_ranks();
+  [[nodiscard]] LoadKey get_load_key(NodeIndex node) const;
   void update_shared_counts(std::size_t shard, NodeIndex node, int change);
-  void spread_leaders_over_hosts(std::vector<std::size_t>& leader_counts);
-  bool shed_leadership(NodeIndex start, std::vector<std::size_t>& leader_counts);
+  void attach_shard(std::size_t shard, NodeIndex node);
+  void reorder_target(NodeIndex node, LoadKey previous_key);
 
   std::vector<ModelNode> nodes_;
+  std::vector<NodeLocation> locations_;  // Apart from nodes_, so that they stay in the CPU cache.
+  std::vector<NodeIndex> nodes_by_rank_;
   std::vector<std::vector<NodeIndex>> members_;
-  absl::flat_hash_map<std::pair<NodeIndex, NodeIndex>, int> shared_shard_counts_;
+  std::vector<absl::btree_set<LoadKey>> targets_by_zone_;  // The nodes that accept replicas.
   // The even share of one shard's replicas per host and per zone with an active node, rounded up.
   std::size_t host_share_ = 1;
   std::size_t zone_share_ = 1;

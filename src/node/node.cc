@@ -23,6 +23,12 @@ Status make_placement_error() {
                     "those that the data directory was created with");
 }
 
+ClientOptions make_client_options() {
+  // Its only causal writes are reports, which are repeated (V14). So their loss is no warning.
+  return {.on_lost_writes = [](SessionId, const std::vector<RequestNumber>&) {},
+          .uses_reserved_connections = true};
+}
+
 bool has_joined_cluster(const Replica* replica) {
   return replica->get_term() != Term::None ||
          replica->get_raft_state().get_log().get_last_index() > 0 ||
@@ -37,7 +43,7 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
       map_(make_initial_map(config_)),
       group_commit_(config_.settings, environment.clock, environment.wal, environment.transport),
       cluster_clock_(environment.clock, config_.settings.failure_timeout),
-      client_(config_, map_.placement, {.uses_reserved_connections = true}, environment.clock,
+      client_(config_, map_.placement, make_client_options(), environment.clock,
               environment.transport, random_.draw_bits()),
       links_(id, config_, map_, environment.clock, environment.transport, group_commit_, addresses_,
              cluster_clock_, environment.random_seed,

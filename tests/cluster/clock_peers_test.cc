@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "cluster/initial_map.h"
 #include "tests/cluster/placement_support.h"
 
@@ -39,6 +41,27 @@ TEST(ClockPeersTest, LeavesMajorityOutsideAnyZoneIfIdsAreSortedByZone) {
         }
       }
     }
+  }
+}
+
+TEST(ClockPeersTest, LeavesMajorityOutsideAnyTwoOfFiveZonesWhateverTheShardPeers) {
+  ClusterMap map = make_initial_map(make_config({100, 1, 5, 200}));
+  // As after many moves, each shard has another node of each zone.
+  std::mt19937 random(1);
+  for (std::vector<NodeId>& members : map.placement) {
+    for (std::uint32_t zone = 0; zone < 5; ++zone) {
+      members[zone] = map.nodes[zone + 5 * (random() % (zone < 2 ? 20 : 4))].id;
+    }
+  }
+  for (const MapNode& node : map.nodes) {
+    const ClockPeers peers = choose_clock_peers(map, node.id);
+    std::vector<std::size_t> counts(5);
+    ++counts[(to_integer(node.id) - 1) % 5];
+    for (const NodeId peer : peers.linked_nodes) {
+      ++counts[(to_integer(peer) - 1) % 5];
+    }
+    std::ranges::sort(counts);
+    ASSERT_LT(2 * (counts[3] + counts[4]), peers.clock_count) << "node " << to_integer(node.id);
   }
 }
 

@@ -220,6 +220,64 @@ TEST_F(MapChangeTest, IgnoresCompletionThatWasConfirmedUnderAnotherMap) {
   EXPECT_NE(map.find_move(ShardId{0}), nullptr);
 }
 
+TEST_F(MapChangeTest, AcceptsCompletionUnlessTheMovesOfItsShardHaveChangedSince) {
+  create_map({.host_count = 5, .shard_count = 2});
+  map.cluster_version = 4;
+  const auto commit_change = [&](const MapChange& change) {
+    apply_change(change);
+    ++map.version;
+  };
+  const auto make_report = [&](std::uint32_t shard) -> MapChange {
+    return {.kind = MapChangeKind::CompleteMove,
+            .shard = ShardId{shard},
+            .members = map.placement[shard],
+            .map_version = map.version};
+  };
+  const auto complete_moves = [&] {
+    while (!map.moves.empty()) {
+      commit_change(make_report(to_integer(map.moves.front().shard)));
+    }
+  };
+  const MapChange replacement{
+      .kind = MapChangeKind::DrainNode, .node = NodeId{1}, .new_node = make_node(6)};
+  commit_change(replacement);
+  const MapChange early_report = make_report(0);
+  commit_change(make_report(1));
+  commit_change(early_report);
+  EXPECT_EQ(map.find_move(ShardId{0}), nullptr);
+
+  // The same move starts a second time.
+  complete_moves();
+  commit_change({MapChangeKind::UndrainNode, NodeId{1}});
+  commit_change({MapChangeKind::DrainNode, NodeId{6}});
+  complete_moves();
+  commit_change({MapChangeKind::UndrainNode, NodeId{6}});
+  commit_change(replacement);
+  ASSERT_TRUE(has_same_members(map.placement[0], early_report.members));
+  commit_change(early_report);
+  EXPECT_NE(map.find_move(ShardId{0}), nullptr);
+}
+
+TEST_F(MapChangeTest, RepairsAllShardsOfLostZoneAtOnceAndOnAllNodes) {
+  create_map({1000, 1, 5, 2000});
+  std::vector<MapChange> reports;
+  for (const MapNode& node : map.nodes) {
+    if (node.zone == "zone0") {
+      reports.push_back({MapChangeKind::ReportLost, node.id});
+    }
+  }
+  ASSERT_TRUE(apply_map_changes(map, reports, settings).is_ok());
+  EXPECT_LT(map.moves.size(), 2001) << "the work of one change is not bounded";
+  ASSERT_TRUE(apply_map_changes(map, {}, settings).is_ok());
+
+  std::set<NodeId> targets;
+  for (const ReplicaMove& move : map.moves) {
+    targets.insert(move.target);
+  }
+  EXPECT_EQ(map.moves.size(), 2001);
+  EXPECT_EQ(targets.size(), 800);
+}
+
 TEST_F(MapChangeTest, RefusesADrainThatGivesOneMachineAMajority) {
   create_map({.host_count = 3, .nodes_per_host = 3, .shard_count = 8});
   apply_change({MapChangeKind::DrainNode, NodeId{1}});

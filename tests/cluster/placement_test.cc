@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "cluster/cluster_creation.h"
 #include "cluster/initial_map.h"
 #include "cluster/move_planner.h"
+#include "cluster/preferred_leaders.h"
 #include "common/config_file.h"
 #include "tests/cluster/placement_support.h"
 
@@ -45,6 +48,64 @@ TEST(PlacementTest, GivesEachHostOneLeaderWhenNodesOutnumberShards) {
     leader_hosts.insert(map.find_node(map.placement[shard].front())->host);
   }
   EXPECT_EQ(leader_hosts.size(), 400);
+}
+
+// Every node compares this hash with its peers' and with its data directory's.
+TEST(PlacementTest, EqualsThatOfEarlierReleases) {
+  const std::vector<std::pair<Topology, std::uint64_t>> cases = {
+      {{5, 1, 1, 16}, 31859719057197379ULL},        {{7, 2, 3, 100}, 1604126135953239100ULL},
+      {{25, 1, 5, 10}, 6352057032921691763ULL},     {{203, 2, 5, 400}, 798098134571669398ULL},
+      {{1000, 1, 5, 400}, 11820549709576532443ULL}, {{1000, 1, 5, 2000}, 10974052735190240935ULL}};
+  for (const auto& [topology, expected_hash] : cases) {
+    EXPECT_EQ(hash_placement(make_initial_map(make_config(topology)).placement), expected_hash)
+        << "host_count=" << topology.host_count;
+  }
+}
+
+TEST(PlacementTest, RebalancingSpreadsLeadersOverZonesAndHosts) {
+  for (const Topology& topology :
+       {Topology{25, 1, 5, 10}, Topology{1000, 1, 5, 400}, Topology{200, 2, 5, 130},
+        Topology{30, 3, 3, 16}, Topology{100, 1, 5, 140}}) {
+    SCOPED_TRACE(topology.host_count);
+    ClusterMap map = make_initial_map(make_config(topology));
+    balance_leaders(map);
+    std::map<std::string, std::size_t> zone_counts;
+    std::map<std::string, std::size_t> host_counts;
+    for (std::size_t shard = 0; shard < topology.shard_count; ++shard) {
+      const MapNode& leader = *map.find_node(map.placement[shard].front());
+      EXPECT_LE(++zone_counts[leader.zone], (topology.shard_count - 1) / topology.zone_count + 1);
+      EXPECT_LE(++host_counts[leader.host], (topology.shard_count - 1) / topology.host_count + 1);
+    }
+    EXPECT_LE(summarize_placement(map).leader_spread, 1);
+    ClusterMap next_map = map;
+    balance_leaders(next_map);
+    EXPECT_EQ(next_map.placement, map.placement);
+  }
+}
+
+TEST(PlacementTest, ChoosesTheTargetThatRatesBestOfAllNodes) {
+  std::mt19937 random(1);
+  for (const Topology& topology : {Topology{3, 4, 3, 30}, Topology{23, 2, 5, 60},
+                                   Topology{40, 1, 2, 25}, Topology{9, 3, 9, 50}}) {
+    ClusterMap map = make_initial_map(make_config(topology));
+    map.evacuations.push_back({NodeId{2}});
+    map.full_nodes.push_back(NodeId{7});
+    PlacementModel model(map, 5);
+    for (int step = 0; step < 2000; ++step) {
+      const std::size_t shard = random() % map.placement.size();
+      const NodeIndex source = model.get_members(shard)[random() % 5];
+      std::vector<Candidate> candidates;
+      for (NodeIndex node = 0; node < map.nodes.size(); ++node) {
+        if (model.accepts_replicas(node) && !model.is_member(shard, node)) {
+          candidates.push_back(model.rate_target(shard, source, node));
+        }
+      }
+      const NodeIndex best = std::ranges::min(candidates).node;
+      ASSERT_EQ(model.choose_target(shard, source).node, best);
+      model.move_replica(shard, source,
+                         step % 4 == 0 ? candidates[random() % candidates.size()].node : best);
+    }
+  }
 }
 
 TEST(PlacementTest, KeepsMajorityOutsideEachOfThreeZonesOrHosts) {

@@ -1,7 +1,7 @@
 // H9, V14: costs of the control plane that must not grow with the number of nodes.
 
-#include <map>
-#include <set>
+#include <algorithm>
+#include <vector>
 
 #include "tests/simulator/scenario_fixture.h"
 
@@ -93,6 +93,63 @@ TEST_F(ManyNodesScenario, ClientsSpreadFewLookupsOutsideUnavailableShardAndKeepI
   run_for(15s);
 
   EXPECT_EQ(count_client_connections(), client_count * options_.replica_count);
+}
+
+TEST_F(ManyNodesScenario, SpreadsLeadersOfNewClusterOverZones) {
+  options_.shard_count = 10;
+  options_.settings.leader_return_delay = 1s;
+  start_cluster();
+
+  wait_until("each zone leads two shards", [&] {
+    std::vector<int> counts(options_.zone_count);
+    for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+      if (const SimulatedNode* leader = cluster_->find_leader(ShardId{shard})) {
+        ++counts[to_integer(leader->get_id()) % options_.zone_count];
+      }
+    }
+    return counts == std::vector<int>(options_.zone_count, 2);
+  });
+}
+
+TEST_F(ManyNodesScenario, RepairsLostZoneInFewMapVersions) {
+  options_.shard_count = 60;
+  options_.settings.repair_delay = 2s;
+  options_.strong_only_fields = {"*"};  // The reports are causal writes.
+  start_cluster();
+  const std::uint64_t first_version = cluster_->get_map().version;
+
+  for (std::uint32_t id = 1; id <= founder_count; id += options_.zone_count) {
+    cluster_->get_node(NodeId{id}).stop_process(Failure::PowerLoss);
+  }
+  wait_until("the zone is repaired", [&] {
+    return cluster_->get_map().evacuations.size() == founder_count / options_.zone_count &&
+           cluster_->get_map().moves.empty();
+  });
+
+  EXPECT_EQ(count_replicas(cluster_->get_map(), NodeId{1}), 0);
+  EXPECT_LE(cluster_->get_map().version - first_version, options_.shard_count / 3);
+}
+
+TEST_F(ManyNodesScenario, IgnoresCompletionFromBeforeTheMove) {
+  options_.extra_founder_count = 0;
+  options_.spare_node_count = 1;
+  start_cluster();
+  SimulatedNode& node = cluster_->get_node(NodeId{2});
+  const std::uint64_t early_version = cluster_->get_map().version;
+  cluster_->get_node(NodeId{6}).stop_process(Failure::PowerLoss);
+  node.submit_map_change({.kind = MapChangeKind::DrainNode,
+                          .node = NodeId{1},
+                          .new_node = make_map_node(cluster_->get_config().nodes.back())});
+  wait_until("a move has started", [&] { return !cluster_->get_map().moves.empty(); });
+  const ShardId shard = cluster_->get_map().moves.front().shard;
+
+  node.submit_map_change({.kind = MapChangeKind::CompleteMove,
+                          .shard = shard,
+                          .members = get_members(shard),
+                          .map_version = early_version});
+  run_for(1s);
+
+  EXPECT_NE(cluster_->get_map().find_move(shard), nullptr);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ A rule that a surplus leader hands over only to a placed voter was planned, but 
 
 ## Cost
 
-One more view entry per move, and another for each change of the map that precedes the report. `node remove` waits for the move
+One more view entry per move, and another for each change of the map that precedes the report, until [the versions were kept per shard](../../operations/moves-at-scale.md). `node remove` waits for the move
 back. The map can list several moves of one shard. The rule holds once all nodes are upgraded.
 
 ## Test

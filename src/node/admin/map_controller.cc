@@ -19,7 +19,7 @@ constexpr Duration poll_interval_per_node = 2ms;
 
 Instant MapController::run_pending_work() {
   const Instant now = node_.get_time();
-  // Any other change of the map voids the confirmations, so their report follows at once.
+  // The shard's next move waits for the report, so that follows the confirmations at once.
   if (now < next_check_time_ &&
       !(awaits_confirmations_ && find_completed_moves().size() == confirmations_.size())) {
     return next_check_time_;
@@ -31,7 +31,11 @@ Instant MapController::run_pending_work() {
   report_upgrade(reports);
   report_version(reports);
   report_space(reports);
-  if (has_request_ || !node_.is_ready() || !node_.has_cluster() || node_.is_stopping()) {
+  if (!node_.is_ready() || !node_.has_cluster() || node_.is_stopping()) {
+    return next_check_time_;
+  }
+  inbox_.collect_reports();
+  if (has_request_) {
     return next_check_time_;
   }
   if (std::map<ShardId, Term> terms = find_unconfirmed_leaders(); !terms.empty()) {
@@ -45,10 +49,10 @@ Instant MapController::run_pending_work() {
         }
       }
     });
-  } else if (!reports.empty()) {
+  } else if (send_reports(reports)) {
     has_request_ = true;
-    store_.change_map(std::move(reports), 1, [this](const Status&) { finish_request(); });
-  } else if (now >= poll_time_ + get_poll_interval() || !find_settled_replicas().empty()) {
+  } else if (now >= poll_time_ + get_poll_interval(!reports.empty()) ||
+             !find_settled_replicas().empty()) {
     has_request_ = true;
     poll_time_ = now;
     store_.refresh_map(Consistency::Causal, [this](const Status&) { finish_request(); });
@@ -56,11 +60,27 @@ Instant MapController::run_pending_work() {
   return next_check_time_;
 }
 
-Duration MapController::get_poll_interval() const {
+bool MapController::send_reports(const std::vector<MapChange>& reports) {
+  // A report from an outdated map has no effect, so reports must not displace the polls.
+  const Duration poll_interval = get_poll_interval(true);
+  if (reports.empty() || node_.get_time() >= poll_time_ + poll_interval + idle_poll_interval) {
+    return false;
+  }
+  const auto callback = [this](const Status&) { finish_request(); };
+  // The leader of the metadata shard may have a release that does not read the inbox.
+  if (const ClusterMap& map = node_.get_cluster_map();
+      map.cluster_version < 4 || map.cluster_id == ClusterId::Legacy) {
+    store_.change_map(reports, 1, callback);
+    return true;
+  }
+  return inbox_.post_reports(reports, poll_interval + idle_poll_interval, callback);
+}
+
+Duration MapController::get_poll_interval(bool expects_change) const {
   const ClusterMap& map = node_.get_cluster_map();
-  return std::max<Duration>(
-      map.moves.empty() && map.unconverted_shards.empty() ? idle_poll_interval : min_check_interval,
-      poll_interval_per_node * std::ssize(map.nodes));
+  const bool is_idle = !expects_change && map.moves.empty() && map.unconverted_shards.empty();
+  return std::max<Duration>(is_idle ? idle_poll_interval : min_check_interval,
+                            poll_interval_per_node * std::ssize(map.nodes));
 }
 
 std::map<ShardId, Term> MapController::find_unconfirmed_leaders() const {
@@ -78,8 +98,8 @@ std::map<ShardId, Term> MapController::find_unconfirmed_leaders() const {
 
 bool MapController::is_current(ShardId shard, const ViewConfirmation& confirmation) const {
   const RaftLeader* const leader = node_.find_replica(shard)->get_raft_leader();
-  return confirmation.map_version == node_.get_cluster_map().version && leader != nullptr &&
-         leader->get_term() == confirmation.view.term;
+  return confirmation.map_version >= node_.get_cluster_map().get_move_version(shard) &&
+         leader != nullptr && leader->get_term() == confirmation.view.term;
 }
 
 std::vector<Replica*> MapController::find_settled_replicas() const {

@@ -5,12 +5,13 @@
 #include <vector>
 
 #include "node/admin/map_store.h"
+#include "node/admin/report_inbox.h"
 
 namespace tandemkv {
 
 // Keeps a node's cluster map current, and reports to the map what the node's leaders observe:
-// completed moves and lost nodes. There is no central controller: whichever node changes the map
-// also starts the next moves.
+// completed moves and lost nodes. No node has state of its own about moves: whichever one changes
+// the map also starts the next ones.
 class MapController {
  public:
   explicit MapController(Node& node) : node_(node), store_(node) {}
@@ -29,12 +30,14 @@ class MapController {
     Position view;
   };
 
-  [[nodiscard]] Duration get_poll_interval() const;
+  [[nodiscard]] Duration get_poll_interval(bool expects_change) const;
+  // Returns false if it has sent no request.
+  bool send_reports(const std::vector<MapChange>& reports);
   // V9: returns the terms of the leaders that need a current map to change their members.
   [[nodiscard]] std::map<ShardId, Term> find_unconfirmed_leaders() const;
   // The replicas of moving shards that this node leads, and that have no current confirmation.
   [[nodiscard]] std::vector<Replica*> find_settled_replicas() const;
-  // Drops the confirmations of an earlier map or term, and starts those that are missing.
+  // Drops the confirmations of earlier moves or terms, and starts those that are missing.
   void finish_request();
   [[nodiscard]] bool is_current(ShardId shard, const ViewConfirmation& confirmation) const;
   [[nodiscard]] std::vector<MapChange> find_completed_moves() const;
@@ -45,6 +48,7 @@ class MapController {
 
   Node& node_;
   MapStore store_;
+  ReportInbox inbox_{node_, store_};
   bool has_request_ = false;
   Instant next_check_time_;
   Instant poll_time_ = Instant::min();

@@ -55,6 +55,8 @@ struct MapLayout {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.map.version, self.map.placement, self.map.evacuations, self.map.moves);
     visit.visit_added(self.map.cluster_id, self.map.legacy_nodes, self.map.settings);
+    // It stays empty while the previous release may run.
+    visit.visit_added_if(!self.map.move_versions.empty(), self.map.move_versions);
   }
 };
 

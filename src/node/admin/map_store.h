@@ -28,11 +28,12 @@ class MapStore {
   void change_map(std::vector<MapChange> changes, int attempt_count, Callback callback,
                   std::optional<std::int64_t> command_count = {});
   void read_command_count(std::function<void(const Result<std::int64_t>&)> callback);
+  // Sends request to the metadata shard.
+  void submit_request(Request request, ReplyCallback callback);
 
  private:
   void write_changes(const std::vector<MapChange>& changes, const Callback& callback,
                      std::optional<std::int64_t> command_count);
-  void submit_request(Request request, ReplyCallback callback);
 
   Node& node_;
   SessionId last_session_ = 0;

@@ -56,7 +56,7 @@ Status validate_operations(const ClientRequest& request, const ClusterConfig& co
       has_mutation(operations)) {
     return make_error(invalid, "a read request holds a mutation");
   }
-  return request.kind == RequestKind::CausalWrite
+  return request.kind == RequestKind::CausalWrite && request.shard != config.get_metadata_shard()
              ? check_strong_only_fields(operations, config.strong_only_fields)
              : Status{};
 }
