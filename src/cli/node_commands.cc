@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <limits>
+#include <span>
 #include <thread>
 #include <utility>
 
 #include "cli/admin_support.h"
 #include "cluster/admin/map_client.h"
+#include "cluster/admin/stop_check.h"
 #include "cluster/move_planner.h"
 #include "common/check.h"
 
@@ -13,6 +15,7 @@ namespace {
 
 struct NodeOptions {
   std::vector<NodeId> nodes;
+  std::vector<std::string> zones;
   NodeId successor = NodeId::None;
   bool skips_waiting = false;
   bool allows_reduced_tolerance = false;
@@ -202,6 +205,40 @@ class NodeCommand {
   std::uint64_t poll_count_ = 0;
 };
 
+Status check_stop(AdminClient& admin, const NodeOptions& options) {
+  constexpr std::size_t max_line_count = 20;
+  const Result<ClusterStatus> status = fetch_cluster_status(admin);
+  if (!status.is_ok()) {
+    return status.get_status();
+  }
+  const Result<std::set<NodeId>> nodes = select_nodes(status->map, options.nodes, options.zones);
+  if (!nodes.is_ok()) {
+    return nodes.get_status();
+  }
+  const std::vector<std::string> obstacles = list_stop_obstacles(*status, *nodes);
+  if (obstacles.empty()) {
+    fmt::print("Node {} can stop.\n", fmt::join(*nodes, ", "));
+    return {};
+  }
+  const auto lines = std::span(obstacles).first(std::min(obstacles.size(), max_line_count));
+  return make_error(ErrorCode::Unavailable, "these nodes cannot stop now:\n  {}{}",
+                    fmt::join(lines, "\n  "),
+                    obstacles.size() > lines.size()
+                        ? fmt::format("\n  and {} more", obstacles.size() - lines.size())
+                        : "");
+}
+
+void add_check_stop_command(CLI::App& family, const std::shared_ptr<NodeOptions>& options) {
+  CLI::App& command = add_admin_command(
+      family, "check-stop", "Exit with 0 if every shard keeps a majority without these nodes",
+      [options](AdminClient& admin, const auto&) { return check_stop(admin, *options); });
+  CLI::App& selection = *command.add_option_group("Nodes");
+  selection.add_option("NODE", options->nodes, "Node ids");
+  selection.add_option("--zone", options->zones, "All nodes of this zone; may be repeated")
+      ->allow_extra_args(false);
+  selection.require_option(1, 0);
+}
+
 void add_node_commands(CLI::App& program) {
   auto options = std::make_shared<NodeOptions>();
   CLI::App& family = *program.add_subcommand("node", "Change the nodes of a running cluster");
@@ -243,6 +280,7 @@ void add_node_commands(CLI::App& program) {
   require_config_file(*family.get_subcommand("add"));
   require_config_file(replace);
   add_command("rebalance", "Even out replicas and leaders", &NodeCommand::rebalance_nodes);
+  add_check_stop_command(family, options);
 }
 
 const CommandFamily node_family(add_node_commands);

@@ -37,6 +37,19 @@ class ManualCluster(Cluster):
                 config.write(f"[[nodes]]\nid = {node_id}\nfounder = {json.dumps(is_founder)}\n"
                              f'address = "127.0.0.1:{self.base_port + node_id - 1}"\n')
 
+    def assign_zones(self, zone_count):
+        """Puts node N in the zone z(N % zone_count). Returns the node ids by zone."""
+        zones = {}
+
+        def add_zone(match):
+            zone = f"z{int(match[1]) % zone_count}"
+            zones.setdefault(zone, []).append(int(match[1]))
+            return f'{match[0]}zone = "{zone}"\n'
+
+        self.config_path.write_text(
+            re.sub(r"(?m)^id = (\d+)\n", add_zone, self.config_path.read_text()))
+        return zones
+
     def add_setting(self, assignment):
         self.config_path.write_text(
             self.config_path.read_text().replace("[settings]\n", f"[settings]\n{assignment}\n"))

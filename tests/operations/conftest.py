@@ -2,4 +2,4 @@ import sys
 
 from cluster_fixtures import SOURCE_DIRECTORY
 
-sys.path.append(str(SOURCE_DIRECTORY / "tests" / "gateway"))
+sys.path += [str(SOURCE_DIRECTORY / "tests" / name) for name in ("gateway", "identity")]

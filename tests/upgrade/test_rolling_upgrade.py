@@ -1,4 +1,4 @@
-"""A cluster of the previous release, built from the git history, is upgraded node by node."""
+"""A cluster of the previous release, built from the git history, is upgraded while it serves."""
 
 import concurrent.futures
 import contextlib
@@ -129,6 +129,37 @@ def test_upgrades_under_load_without_a_failed_request(cluster):
     with Client(cluster.config_path, default_timeout=30) as client:
         for account, rounds in (loads[0].count_rounds() | loads[1].count_rounds()).items():
             check_account(client.open_session(), account, rounds, rounds)
+
+
+def test_upgrades_zone_by_zone_under_load_without_a_failed_request():
+    with prepare_cluster(10, replica_count=5, shard_count=6) as cluster:
+        zones = cluster.assign_zones(5)
+        cluster.program = OLD_PROGRAM
+        cluster.create_cluster(*range(1, 11))
+        cluster.program = NEW_PROGRAM
+        with LoadProcess(make_client_environment(RELEASE_DIRECTORY, RELEASE_DIRECTORY / "build"),
+                         cluster.config_path,
+                         [f"player:{index},bank:{index}" for index in range(6)],
+                         cluster.directory / "rounds") as load:
+            for zone, node_ids in zones.items():
+                load.wait_for_rounds(10)
+                wait_until(
+                    lambda: cluster.try_command("node", "check-stop", "--zone", zone)[0] == 0)
+                for node_id in node_ids:
+                    cluster.processes[node_id].terminate()
+                for node_id in node_ids:
+                    cluster.processes.pop(node_id).wait(timeout=60)
+                load.wait_for_rounds(10)
+                cluster.spawn_nodes(*node_ids)
+                cluster.wait_until_healthy()
+            assert cluster.get_status()["cluster_version"] == 4
+            # The old client follows moves of the new version.
+            cluster.run_client_command("node", "drain", "1")
+            load.wait_for_rounds(10)
+            load.finish_load()
+        with Client(cluster.config_path, default_timeout=30) as client:
+            for account, rounds in load.count_rounds().items():
+                check_account(client.open_session(), account, rounds, rounds)
 
 
 def test_old_programs_cannot_join_or_lower_the_version(cluster):

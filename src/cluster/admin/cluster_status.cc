@@ -120,6 +120,8 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader,
   ProblemList problems;
   if (is_damaged(leader.condition)) {
     problems.add_node("damaged data", leader.leader);
+  } else {
+    status.healthy_voters.push_back(leader.leader);
   }
   if (leader.unreplayed_count > 0) {
     problems.add_node("writes that wait for a readable copy of their records", leader.leader);
@@ -146,6 +148,8 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader,
       problems.add_node("rebuilding", follower.node);
     } else if (!is_verified || follower.is_lagging) {
       problems.add_node("catching up", follower.node);
+    } else if (!is_damaged(follower.condition)) {
+      status.healthy_voters.push_back(follower.node);
     }
   }
   status.is_available = is_shard_available(leader);
@@ -279,7 +283,8 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       .unsearched_shard_count = map.list_unsearched_shards().size(),
       .evacuations = map.evacuations,
       .moves = map.moves,
-      .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size()};
+      .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size(),
+      .map = map};
   // After the last running node's upgrade, the operator must wait for the version to rise. A node
   // that is down prevents that even if it is evacuated.
   status.is_healthy = std::ranges::any_of(map.nodes, [&](const MapNode& node) {
@@ -324,13 +329,13 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     status.is_healthy &= item.identity_problem.empty();
     item.fitness = report->fitness;
     item.fitness_problem = report->fitness_problem;
-    status.is_healthy &= !report->is_faulty;
+    item.is_faulty = report->is_faulty || report->is_disk_full;
+    status.is_healthy &= !item.is_faulty;
     item.load_problem = report->load_problem;
     item.disk_problem = report->disk_problem;
     if (item.disk_problem.empty() && std::ranges::count(map.full_nodes, item.id) > 0) {
       item.disk_problem = "the disk has no space for another replica";
     }
-    status.is_healthy &= !report->is_disk_full;
     status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
     for (const ReplicaReport& replica : report->replicas) {
       replicas.at(to_integer(replica.shard))[node.id] = &replica;

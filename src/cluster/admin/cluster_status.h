@@ -34,7 +34,9 @@ struct NodeStatus {
   std::string fitness_problem;  // Why it avoids leaderships, or empty.
   std::string load_problem;     // Empty unless its event loop is saturated.
   std::string identity_problem;
-  BootId boot_id = BootId::None;  // Not in the JSON form.
+  // Not in the JSON form.
+  BootId boot_id = BootId::None;
+  bool is_faulty = false;  // It is unfit to lead, or its disk is full.
 };
 
 struct ShardStatus {
@@ -44,6 +46,8 @@ struct ShardStatus {
   bool has_undamaged_leader = false;  // Not in the JSON form.
   Term term = Term::None;
   std::vector<NodeId> voters;
+  // Those that respond, are verified and undamaged, and have caught up. Not in the JSON form.
+  std::vector<NodeId> healthy_voters;
   LogIndex commit_index = 0;
   std::uint64_t pending_entry_count = 0;
   std::uint64_t max_follower_lag = 0;  // In entries, over the followers that respond.
@@ -76,6 +80,7 @@ struct ClusterStatus {
   std::vector<Evacuation> evacuations;
   std::vector<ReplicaMove> moves;
   std::uint64_t waiting_move_count = 0;
+  ClusterMap map;  // Not in the JSON form.
 
   // Precondition: shard is a data shard or the metadata shard.
   [[nodiscard]] const ShardStatus& get_shard(ShardId shard) const {
