@@ -70,6 +70,22 @@ Settings draw_settings(Random& random) {
   return settings;
 }
 
+DatagramOptions draw_datagram_options(Random& random) {
+  const auto draw_rate = [&](double max_rate) {
+    return random.draw_item({0.0, 0.0, max_rate / 10, max_rate});
+  };
+  return {.client_share = random.draw_item({0.5, 1.0}),
+          .is_authenticated = random.draw_boolean(0.5),
+          .has_icmp = random.draw_boolean(0.5),
+          .loss_probability = draw_rate(0.1),
+          .duplication_probability = draw_rate(0.2),
+          .reordering_probability = draw_rate(0.1),
+          .corruption_probability = draw_rate(0.02),
+          .replay_probability = draw_rate(0.01),
+          .rebinding_probability = draw_rate(0.002),
+          .pause_probability = draw_rate(0.02)};
+}
+
 ClusterOptions draw_options(std::uint64_t seed) {
   Random random(~seed);
   ClusterOptions options{.seed = seed};
@@ -86,6 +102,9 @@ ClusterOptions draw_options(std::uint64_t seed) {
   options.has_table_store = random.draw_boolean(0.25);
   if (random.draw_boolean(0.15)) {
     options.cluster_version = min_cluster_version;
+  }
+  if (random.draw_boolean(0.4)) {
+    options.datagrams = draw_datagram_options(random);
   }
   return options;
 }

@@ -36,7 +36,7 @@ that is an estimated 9% to 21% of a causal fan-in operation, before any of the w
 
 ## Decision
 
-TCP only. Sharing a client between sessions gains far more: a frame costs 0.12 µs with 64 in flight
+TCP only, until [datagram-path.md](datagram-path.md). Sharing a client between sessions gains far more: a frame costs 0.12 µs with 64 in flight
 per connection ([event-loop-and-sockets.md](event-loop-and-sockets.md)).
 
 ## Wrong guess

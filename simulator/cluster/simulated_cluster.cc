@@ -35,7 +35,7 @@ ClusterConfig make_config(const ClusterOptions& options) {
 
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : scheduler_(options.seed, options.is_tracing),
-      network_(scheduler_),
+      network_(scheduler_, options.datagrams),
       config_(make_config(options)),
       has_admin_service_(options.has_admin_service),
       vouches_for_sole_replicas_(options.replica_count == 1 && options.vouches_for_sole_replicas),

@@ -33,6 +33,7 @@ struct ClusterOptions {
   bool vouches_for_sole_replicas = true;
   std::vector<std::string> strong_only_fields;
   Settings settings;
+  std::optional<DatagramOptions> datagrams;  // Without them, clients use TCP.
   // A lower one lasts until raise_cluster_version, or with has_admin_service until all have run.
   ClusterVersion cluster_version = current_cluster_version;
 };

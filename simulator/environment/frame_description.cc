@@ -205,6 +205,7 @@ std::string describe_frame(std::string_view payload) {
     case MessageType::RetentionNotice:
       return FieldPrinter::describe_message<RetentionNotice>("RetentionNotice", body);
     case MessageType::ClusterDescription:
+    case MessageType::StreamMove:
     case MessageType::AdminRequest:
     case MessageType::AdminReply:
       break;

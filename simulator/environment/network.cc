@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "raft/entry_checksum.h"
 #include "raft/messages.h"
+#include "simulator/environment/datagram_network.h"
 #include "simulator/environment/frame_description.h"
 
 namespace tandemkv::simulator {
@@ -33,6 +34,29 @@ bool starts_with_peer_hello(std::string_view frames) {
 }  // namespace
 
 ConnectionId Host::open_connection(const std::string& address, TransportHandler& handler) {
+  const ConnectionId connection = add_connection(address, handler);
+  start_connecting(connection);
+  return connection;
+}
+
+ConnectionId Host::open_client_connection(const std::string& address, NodeId /*target*/,
+                                          TransportHandler& handler) {
+  const ConnectionId connection = add_connection(address, handler);
+  if (network_.datagrams_ && network_.datagrams_->open_stream(*this, connection)) {
+    network_.get_socket(connection).uses_stream = true;
+  } else {
+    start_connecting(connection);
+  }
+  return connection;
+}
+
+void Host::start_connecting(ConnectionId connection) {
+  if (Network::Socket& remote = *network_.get_socket(connection).peer; remote.host != nullptr) {
+    network_.send_packet(remote, Network::PacketKind::Connect);
+  }
+}
+
+ConnectionId Host::add_connection(const std::string& address, TransportHandler& handler) {
   const auto target = network_.hosts_.find(address);
   Network::Socket& local = network_.add_socket(this);
   Network::Socket& remote =
@@ -42,9 +66,6 @@ ConnectionId Host::open_connection(const std::string& address, TransportHandler&
   local.handler = &handler;
   remote.peer = &local;
   remote.frame_limit = max_hello_frame_bytes;
-  if (remote.host != nullptr) {
-    network_.send_packet(remote, Network::PacketKind::Connect);
-  }
   process_.schedule_event(connect_timeout, [this, &local] {
     if (!local.is_established && local.handler != nullptr && !is_handshaking(local.id)) {
       TransportHandler* const timed_out_handler = local.handler;
@@ -73,7 +94,9 @@ void Host::close_connection(ConnectionId connection) {
   Network::Socket& socket = network_.get_socket(connection);
   network_.send_output(socket);
   socket.handler = nullptr;
-  if (socket.peer->host != nullptr) {
+  if (socket.uses_stream) {
+    network_.datagrams_->close_stream(connection);
+  } else if (socket.peer->host != nullptr) {
     network_.send_packet(*socket.peer, Network::PacketKind::Close);
   }
 }
@@ -94,11 +117,19 @@ std::size_t Host::get_queued_bytes(ConnectionId connection) const {
     return 0;
   }
   const Network::Socket& socket = network_.get_socket(connection);
-  return socket.handler == nullptr ? 0 : socket.output.get_size() + socket.peer->inbound_bytes;
+  if (socket.handler == nullptr) {
+    return 0;
+  }
+  return socket.output.get_size() + socket.peer->inbound_bytes +
+         (socket.uses_stream ? network_.datagrams_->count_unsent_bytes(connection) : 0);
 }
 
 bool Host::is_output_delivered(ConnectionId connection) const {
   const Network::Socket& socket = network_.get_socket(connection);
+  if (socket.uses_stream) {
+    return get_queued_bytes(connection) == 0 &&
+           !network_.datagrams_->awaits_acknowledgement(connection);
+  }
   return socket.peer->handler != nullptr && get_queued_bytes(connection) == 0 &&
          !network_.is_blocked(socket);
 }
@@ -135,6 +166,9 @@ std::size_t Host::count_client_connections() const {
 void Host::start_listening(TransportHandler& listener) {
   listener_ = &listener;
   has_power_ = true;
+  if (network_.datagrams_) {
+    network_.datagrams_->start_listening(*this);
+  }
 }
 
 void Host::flush_output() {
@@ -142,19 +176,25 @@ void Host::flush_output() {
     network_.send_output(network_.get_socket(connection));
   }
   written_connections_.clear();
+  if (network_.datagrams_) {
+    network_.datagrams_->finish_iteration(*this);
+  }
 }
 
 void Host::drop_connections(Failure failure) {
   listener_ = nullptr;
   has_power_ = failure != Failure::PowerLoss;
   written_connections_.clear();
+  if (network_.datagrams_) {
+    network_.datagrams_->stop_endpoint(*this);
+  }
   Random& random = network_.scheduler_.get_random();
   for (Network::Socket& socket : network_.sockets_) {
     if (socket.host != this || socket.handler == nullptr) {
       continue;
     }
     socket.handler = nullptr;
-    if (socket.peer->host == nullptr) {
+    if (socket.peer->host == nullptr || socket.uses_stream) {
       continue;
     }
     if (random.draw_boolean(0.5)) {
@@ -167,6 +207,13 @@ void Host::drop_connections(Failure failure) {
     }
   }
 }
+
+Network::Network(Scheduler& scheduler, const std::optional<DatagramOptions>& datagram_options)
+    : scheduler_(scheduler),
+      datagrams_(datagram_options ? std::make_unique<DatagramNetwork>(*this, *datagram_options)
+                                  : nullptr) {}
+
+Network::~Network() = default;
 
 Host& Network::add_host(Process& process) {
   return hosts_.try_emplace(process.get_name(), *this, process).first->second;
@@ -232,6 +279,9 @@ void Network::remove_filter(FilterId id) {
 void Network::end_faults() {
   conditions_ = {};
   filters_.clear();
+  if (datagrams_) {
+    datagrams_->end_faults();
+  }
   restore_routes();
 }
 
@@ -245,11 +295,10 @@ Network::Socket& Network::add_socket(Host* host) {
   return sockets_.emplace_back(Socket{.id = ConnectionId{sockets_.size() + 1}, .host = host});
 }
 
-Duration Network::draw_latency(const Socket& receiver) {
+Duration Network::draw_latency(const Route& route) {
   Random& random = scheduler_.get_random();
   Duration latency = random.draw_duration(conditions_.min_latency, conditions_.max_latency);
-  if (const auto delay = route_delays_.find({receiver.peer->host, receiver.host});
-      delay != route_delays_.end()) {
+  if (const auto delay = route_delays_.find(route); delay != route_delays_.end()) {
     latency += delay->second;
   }
   if (random.draw_boolean(conditions_.stall_probability)) {
@@ -268,7 +317,9 @@ void Network::send_output(Socket& sender) {
   }
   Socket& receiver = *sender.peer;
   const std::string_view frames = sender.output.get_view();
-  if (sender.is_replication_link) {
+  if (sender.uses_stream) {
+    datagrams_->send_output(sender.id, frames);
+  } else if (sender.is_replication_link) {
     send_link_frames(receiver, apply_link_faults(receiver, frames));
   } else {
     sender.is_replication_link = receiver.is_replication_link = starts_with_peer_hello(frames);
@@ -348,12 +399,18 @@ void Network::send_link_frames(Socket& receiver, std::string frames) {
 
 void Network::send_packet(Socket& receiver, PacketKind kind, std::string frames,
                           Duration queueing_delay) {
-  if (receiver.is_severed || (kind == PacketKind::Frames && frames.empty())) {
+  if (!receiver.uses_stream && !receiver.is_severed &&
+      (kind != PacketKind::Frames || !frames.empty())) {
+    queue_packet(receiver, kind, std::move(frames), queueing_delay + draw_latency(receiver));
+  }
+}
+
+void Network::queue_packet(Socket& receiver, PacketKind kind, std::string frames, Duration delay) {
+  if (kind == PacketKind::Frames && (receiver.is_severed || frames.empty())) {
     return;
   }
   receiver.inbound_bytes += frames.size();
-  receiver.inbound.push_back(
-      {kind, scheduler_.get_time() + queueing_delay + draw_latency(receiver), std::move(frames)});
+  receiver.inbound.push_back({kind, scheduler_.get_time() + delay, std::move(frames)});
   schedule_delivery(receiver);
 }
 
@@ -479,6 +536,9 @@ void Network::post_close(Socket& socket, Duration delay) {
     if (TransportHandler* const handler = std::exchange(socket.handler, nullptr)) {
       scheduler_.write_trace("{} closed its connection to {}", socket.peer->host->get_name(),
                              socket.host->get_name());
+      if (socket.uses_stream) {
+        datagrams_->close_stream(socket.id);
+      }
       handler->handle_close(socket.id, {ErrorCode::IoError, "the connection was closed"});
     }
   });

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -19,6 +20,7 @@
 
 namespace tandemkv::simulator {
 
+class DatagramNetwork;
 class Network;
 
 // After a power loss, the other side of a connection is not notified, and unsynced writes are lost.
@@ -40,12 +42,28 @@ struct NetworkConditions {
   bool partitions_lose_frames = false;
 };
 
+// See DatagramNetwork. The probabilities are per packet.
+struct DatagramOptions {
+  double client_share = 1;  // Of the clients that prefer a datagram stream to TCP.
+  bool is_authenticated = false;
+  bool has_icmp = true;
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  double reordering_probability = 0;
+  double corruption_probability = 0;
+  double replay_probability = 0;     // Of the route's packets from its first on, up to 5 s later.
+  double rebinding_probability = 0;  // Of a client's port, as by a NAT.
+  double pause_probability = 0;      // The receiver discards its input for a while.
+};
+
 // The Transport of one machine. Its address is the name of its process.
 class Host final : public Transport {
  public:
   Host(Network& network, Process& process) : network_(network), process_(process) {}
 
   ConnectionId open_connection(const std::string& address, TransportHandler& handler) override;
+  ConnectionId open_client_connection(const std::string& address, NodeId target,
+                                      TransportHandler& handler) override;
   void close_connection(ConnectionId connection) override;
   ByteBuffer* get_output(ConnectionId connection) override;
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const override;
@@ -71,7 +89,12 @@ class Host final : public Transport {
   void drop_connections(Failure failure);
 
  private:
+  friend class DatagramNetwork;
   friend class Network;
+
+  // The connection fails unless it is established within a timeout.
+  ConnectionId add_connection(const std::string& address, TransportHandler& handler);
+  void start_connecting(ConnectionId connection);
 
   Network& network_;
   Process& process_;
@@ -109,8 +132,13 @@ using FrameFilter = std::function<FilterAction(const Envelope&)>;
 // except that a replication link may also lose, duplicate and reorder the frames after its Hello.
 class Network {
  public:
-  explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // Without datagram_options, all connections are like TCP.
+  explicit Network(Scheduler& scheduler,
+                   const std::optional<DatagramOptions>& datagram_options = {});
+  ~Network();
 
+  // Precondition: there were datagram_options.
+  DatagramNetwork& get_datagrams() { return *datagrams_; }
   Host& add_host(Process& process);
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Blocks one direction.
@@ -135,6 +163,7 @@ class Network {
   void inject_frame(ConnectionId connection, std::string payload);
 
  private:
+  friend class DatagramNetwork;
   friend class Host;
   using Route = std::pair<const Host*, const Host*>;
 
@@ -158,6 +187,7 @@ class Network {
     TransportHandler* handler = nullptr;  // Null until accepted and once closed.
     bool is_established = false;
     bool is_replication_link = false;
+    bool uses_stream = false;  // Only its DatagramNetwork adds to inbound.
     bool has_received_frame = false;
     bool is_delivery_scheduled = false;
     bool is_severed = false;  // No further packet is added to inbound.
@@ -169,12 +199,16 @@ class Network {
 
   Socket& get_socket(ConnectionId connection) { return sockets_[to_integer(connection) - 1]; }
   Socket& add_socket(Host* host);
-  Duration draw_latency(const Socket& receiver);
+  Duration draw_latency(const Route& route);
+  Duration draw_latency(const Socket& receiver) {
+    return draw_latency({receiver.peer->host, receiver.host});
+  }
   [[nodiscard]] bool is_blocked(const Socket& receiver) const;
   void send_output(Socket& sender);
   std::string apply_link_faults(Socket& receiver, std::string_view frames);
   void send_packet(Socket& receiver, PacketKind kind, std::string frames = {},
                    Duration queueing_delay = {});
+  void queue_packet(Socket& receiver, PacketKind kind, std::string frames, Duration delay);
   void send_link_frames(Socket& receiver, std::string frames);
   void schedule_delivery(Socket& receiver);
   void deliver_packets(Socket& receiver);
@@ -196,6 +230,7 @@ class Network {
   std::map<const Host*, Bottleneck> bottlenecks_;
   std::map<FilterId, FrameFilter> filters_;
   FilterId last_filter_id_{};
+  std::unique_ptr<DatagramNetwork> datagrams_;
 };
 
 }  // namespace tandemkv::simulator

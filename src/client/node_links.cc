@@ -95,7 +95,9 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
     if (context_.get_time() >= link.reconnect_time + max_failure_age) {
       link.silence_time = Instant::max();
     }
-    link.connection = transport_->open_connection(link.address, *this);
+    link.connection = context_.options.uses_reserved_connections
+                          ? transport_->open_connection(link.address, *this)
+                          : transport_->open_client_connection(link.address, link.node, *this);
     links_by_connection_[link.connection] = &link;
     transport_->send_message(link.connection,
                              Hello{.cluster_name = context_.cluster_name,

@@ -274,16 +274,17 @@ enum class Reader { Node, Gateway, Client };
 void keep_client_keys(toml::table& document, Reader reader) {
   const ClusterConfig config;
   const NodeConfig node;
-  toml::table gateway_settings;
-  for (const char* name : {"memory_bytes", "poll_duration", "slow_request_threshold"}) {
+  const auto names = reader == Reader::Gateway
+                         ? std::vector{"memory_bytes", "poll_duration", "slow_request_threshold"}
+                         : std::vector{"datagram_clients"};
+  toml::table settings;
+  for (const char* name : names) {
     if (const toml::node* value = document["settings"][name].node()) {
-      gateway_settings.insert(name, *value);
+      settings.insert(name, *value);
     }
   }
   erase_unknown_keys(document, [&](const auto& visit) { visit_cluster_keys(config, visit); });
-  if (reader == Reader::Gateway) {
-    document.insert("settings", std::move(gateway_settings));
-  }
+  document.insert("settings", std::move(settings));
   if (document["nodes"].is_array_of_tables()) {
     for (toml::node& table : *document["nodes"].as_array()) {
       erase_unknown_keys(*table.as_table(),

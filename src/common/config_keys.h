@@ -135,6 +135,8 @@ void visit_settings_keys(auto& settings, auto&& visit) {
   visit("poll_duration", settings.poll_duration,
         "Longest time that a busy node polls for input before it sleeps. 0: never polls.",
         ValueRange{0, 1000000});
+  visit("datagram_clients", settings.datagram_clients,
+        "Clients use UDP, at the port of a node's address, and TCP where that does not pass.");
 }
 
 }  // namespace tandemkv

@@ -1,1 +1,2 @@
-tandemkv_add_library(net DEPENDS tandemkv_wire tandemkv_runtime OpenSSL::SSL)
+add_subdirectory(datagram)
+tandemkv_add_library(net DEPENDS tandemkv_datagram tandemkv_runtime OpenSSL::SSL)

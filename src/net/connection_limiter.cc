@@ -59,12 +59,13 @@ std::size_t ConnectionLimiter::get_capacity() const {
                                         (connection_bytes_ + mean_session_bytes));
 }
 
-void ConnectionLimiter::add_connection(TcpConnection& connection, int descriptor) {
+void ConnectionLimiter::add_connection(TcpConnection& connection, std::optional<int> descriptor) {
   // The kernel assigns the lowest free number, so all lower ones are in use. That is a lower bound,
   // which may replace a higher one only far from the capacity.
-  const std::size_t count = get_connection_count();
-  other_descriptor_count_ = std::max(std::max<std::size_t>(descriptor, count) - count,
-                                     2 * count < get_capacity() ? 0 : other_descriptor_count_);
+  if (const std::size_t count = get_connection_count(); descriptor) {
+    other_descriptor_count_ = std::max(std::max<std::size_t>(*descriptor, count) - count,
+                                       2 * count < get_capacity() ? 0 : other_descriptor_count_);
+  }
   connection.accept_sequence = ++last_sequence_;
   set_kind(connection, InboundKind::Unidentified);
   open_account(connection);
@@ -72,7 +73,7 @@ void ConnectionLimiter::add_connection(TcpConnection& connection, int descriptor
 
 void ConnectionLimiter::record_session(TcpConnection& connection) {
   if (connection.is_inbound) {
-    session_bytes_ -= std::exchange(connection.session_bytes, connection.tls->count_memory_bytes());
+    session_bytes_ -= std::exchange(connection.session_bytes, connection.count_session_bytes());
     session_bytes_ += connection.session_bytes;
     reservation_.set_byte_count(get_connection_count() * connection_bytes_ + session_bytes_);
   }
@@ -105,7 +106,9 @@ bool ConnectionLimiter::admit_client(TcpConnection& connection) {
       client_count_ + reserved_count_ + spare_count < capacity) {
     set_kind(connection, InboundKind::Client);
   }
-  limit_socket_buffers(connection);
+  if (connection.stream == nullptr) {
+    limit_socket_buffers(connection);
+  }
   return connection.inbound_kind != InboundKind::Unidentified;
 }
 
@@ -160,12 +163,14 @@ void ConnectionLimiter::estimate_socket_memory(TcpConnection& connection) {
 void ConnectionLimiter::record_output(TcpConnection& connection) {
   if (ConnectionAccount* account = connection.account.get()) {
     const bool is_sent = connection.get_queued_bytes() == 0;
-    account->output.set_byte_count(is_sent ? 0 : connection.count_output_capacity());
+    account->output.set_byte_count(connection.count_output_capacity());
     account->is_output_blocked = !is_sent && !spills_output_ && budget_.is_full(MemoryPool::Output);
     if (is_sent) {
       account->output_progress = {};
     }
-    estimate_socket_memory(connection);
+    if (connection.stream == nullptr) {
+      estimate_socket_memory(connection);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -28,8 +29,9 @@ class ConnectionLimiter {
   [[nodiscard]] InputScheduler& get_input_scheduler() { return input_scheduler_; }
 
   // The caller of these two then closes each connection that find_displaced_connection returns.
-  void add_connection(TcpConnection& connection, int descriptor);
-  // Charges the present size of the connection's TLS session.
+  // A datagram stream has no descriptor, but counts like one, since it may move to TCP.
+  void add_connection(TcpConnection& connection, std::optional<int> descriptor);
+  // Charges the present size of the connection's TLS session or datagram stream.
   void record_session(TcpConnection& connection);
   // Returns None if there is room for all.
   [[nodiscard]] ConnectionId find_displaced_connection() const;
@@ -38,6 +40,8 @@ class ConnectionLimiter {
   // Returns false if clients are at their limit.
   bool admit_client(TcpConnection& connection);
   void admit_to_reserve(TcpConnection& connection);
+  // admit_client calls it.
+  void limit_socket_buffers(TcpConnection& connection) const;
   void remove_connection(TcpConnection& connection);
   // Call it after each send, and when connection stops being read.
   void record_output(TcpConnection& connection);
@@ -67,7 +71,6 @@ class ConnectionLimiter {
   }
   [[nodiscard]] std::size_t get_capacity() const;
   void set_kind(TcpConnection& connection, InboundKind kind);
-  void limit_socket_buffers(TcpConnection& connection) const;
   void estimate_socket_memory(TcpConnection& connection);
 
   MemoryBudget unlimited_budget_;

@@ -48,14 +48,16 @@ Result<std::uint16_t> ConnectionOpener::start_listening(const std::string& addre
   return port;
 }
 
-ConnectionId ConnectionOpener::open_connection(const std::string& address, StreamHandler& handler) {
+ConnectionId ConnectionOpener::open_connection(const std::string& address, StreamHandler& handler,
+                                               StreamOpener open_stream) {
   const ConnectionId id = allocate_connection(handler).id;
   if (const std::optional<Endpoint> endpoint = parse_endpoint(address)) {
-    connect_endpoint(id, *endpoint);
+    connect_endpoint(id, *endpoint, open_stream);
   } else {
-    resolver_.resolve_address(address, [this, id](const Result<std::vector<Endpoint>>& result) {
-      connect_endpoint(id,
-                       result.is_ok() ? Result<Endpoint>(result->front()) : result.get_status());
+    resolver_.resolve_address(address, [this, id, open_stream = std::move(open_stream)](
+                                           const Result<std::vector<Endpoint>>& result) {
+      connect_endpoint(id, result.is_ok() ? Result<Endpoint>(result->front()) : result.get_status(),
+                       open_stream);
     });
   }
   return id;
@@ -103,29 +105,55 @@ TcpConnection& ConnectionOpener::allocate_connection(StreamHandler& handler) {
   return connection;
 }
 
-void ConnectionOpener::accept_connection(FileDescriptor socket, StreamHandler& handler) {
+TcpConnection& ConnectionOpener::add_inbound_connection(StreamHandler& handler,
+                                                        std::optional<int> descriptor) {
   TcpConnection& connection = allocate_connection(handler);
   connection.is_inbound = true;
-  connections_.get_limiter().add_connection(connection, socket.get_number());
+  connections_.get_limiter().add_connection(connection, descriptor);
   connections_.fail_displaced_connections();
+  return connection;
+}
+
+void ConnectionOpener::accept_connection(FileDescriptor socket, StreamHandler& handler) {
+  TcpConnection& connection = add_inbound_connection(handler, socket.get_number());
   connections_.attach_socket(connection, std::move(socket));
   if (connections_.watch_events(connection, EPOLLIN)) {
     start_session(connection);
   }
 }
 
-void ConnectionOpener::connect_endpoint(ConnectionId id, const Result<Endpoint>& endpoint) {
+void ConnectionOpener::connect_endpoint(ConnectionId id, const Result<Endpoint>& endpoint,
+                                        const StreamOpener& open_stream) {
   TcpConnection* connection = connections_.find_connection(id);
   if (connection == nullptr) {
     return;
   }
-  Result<FileDescriptor> socket =
-      endpoint.is_ok() ? start_connecting(*endpoint) : endpoint.get_status();
-  if (socket.is_ok()) {
-    connections_.attach_socket(*connection, std::move(*socket));
-    connections_.watch_events(*connection, EPOLLOUT);
+  if (!endpoint.is_ok()) {
+    connections_.fail_connection(*connection, endpoint.get_status());
+  } else if (!open_stream || !open_stream(*connection, *endpoint)) {
+    connect_socket(*connection, *endpoint);
+  }
+}
+
+void ConnectionOpener::connect_socket(TcpConnection& connection, const Endpoint& endpoint) {
+  if (Result<FileDescriptor> socket = start_connecting(endpoint); socket.is_ok()) {
+    connections_.attach_socket(connection, std::move(*socket));
+    connections_.watch_events(connection, EPOLLOUT);
   } else {
-    connections_.fail_connection(*connection, socket.get_status());
+    connections_.fail_connection(connection, socket.get_status());
+  }
+}
+
+void ConnectionOpener::transfer_socket(TcpConnection& source, TcpConnection& destination) {
+  connections_.attach_socket(destination, std::exchange(source.socket, {}));
+  destination.watched_events = source.watched_events;
+  destination.tls = std::move(source.tls);
+  destination.wire_output = std::move(source.wire_output);
+  destination.sent_bytes = std::exchange(source.sent_bytes, 0);
+  connections_.get_limiter().record_session(destination);
+  connections_.mark_dirty(destination);
+  if (rotation_) {
+    rotation_->adopt_session(destination);
   }
 }
 

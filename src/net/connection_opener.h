@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <list>
 #include <optional>
 #include <string>
@@ -19,12 +20,27 @@ namespace tandemkv {
 // a change of the credentials.
 class ConnectionOpener {
  public:
+  using StreamOpener = std::function<bool(TcpConnection&, const Endpoint&)>;
+
   ConnectionOpener(EventLoop& loop, const Security& security, ConnectionSet& connections);
 
   // See TcpStreams for these three.
   Result<std::uint16_t> start_listening(const std::string& address, StreamHandler& handler);
   void stop_listening() { listeners_.clear(); }
-  ConnectionId open_connection(const std::string& address, StreamHandler& handler);
+  // If open_stream returns true, the connection has a datagram stream and needs no socket.
+  ConnectionId open_connection(const std::string& address, StreamHandler& handler,
+                               StreamOpener open_stream = {});
+
+  // The steps that DatagramConnections and StreamMover share.
+  [[nodiscard]] Result<Endpoint> resolve_listener_address(const std::string& address) const {
+    return resolve_guarded_address(address, security_);
+  }
+  TcpConnection& allocate_connection(StreamHandler& handler);
+  TcpConnection& add_inbound_connection(StreamHandler& handler, std::optional<int> descriptor);
+  void connect_socket(TcpConnection& connection, const Endpoint& endpoint);
+  void report_open(TcpConnection& connection);
+  // Also moves the TLS session and its unsent records. Precondition: destination has neither.
+  void transfer_socket(TcpConnection& source, TcpConnection& destination);
 
   // For an event in Phase::Connecting.
   void finish_connecting(TcpConnection& connection);
@@ -39,11 +55,10 @@ class ConnectionOpener {
   }
 
  private:
-  TcpConnection& allocate_connection(StreamHandler& handler);
   void accept_connection(FileDescriptor socket, StreamHandler& handler);
-  void connect_endpoint(ConnectionId id, const Result<Endpoint>& endpoint);
+  void connect_endpoint(ConnectionId id, const Result<Endpoint>& endpoint,
+                        const StreamOpener& open_stream);
   void start_session(TcpConnection& connection);
-  void report_open(TcpConnection& connection);
 
   EventLoop& loop_;
   const Security& security_;

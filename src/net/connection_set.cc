@@ -35,7 +35,19 @@ void ConnectionSet::set_phase(TcpConnection& connection, TcpConnection::Phase ph
   connection.phase = phase;
 }
 
+DatagramPort& ConnectionSet::open_datagram_port(DatagramPortHandler& handler,
+                                                StreamAuthenticator* authenticator) {
+  return *(datagram_port_ = std::make_unique<DatagramPort>(loop_, handler, authenticator));
+}
+
 bool ConnectionSet::watch_events(TcpConnection& connection, std::uint32_t events) {
+  if (connection.stream != nullptr) {
+    if (connection.stream->has_discarded_input() && (events & EPOLLIN) != 0 &&
+        !connection.has_deferred_input) {
+      connection.datagram_endpoint->resume_input(*connection.stream);
+    }
+    return true;
+  }
   if (std::exchange(connection.watched_events, events) == events ||
       loop_.watch_descriptor(connection.socket.get_number(), events, event_handler_)) {
     return true;
@@ -53,6 +65,7 @@ void ConnectionSet::close_connection(ConnectionId id) {
   if (TcpConnection* connection = find_slot(id)) {
     connection->send_output(buffer_pool_);
     free_connection(*connection);
+    send_packets();  // No iteration may follow.
   }
 }
 
@@ -99,6 +112,9 @@ void ConnectionSet::report_failures() {
 void ConnectionSet::close_socket(TcpConnection& connection) {
   set_phase(connection, TcpConnection::Phase::Failed);
   limiter_.remove_connection(connection);
+  if (connection.stream != nullptr) {
+    connection.datagram_endpoint->close_stream(*std::exchange(connection.stream, nullptr));
+  }
   if (connection.socket.is_open()) {
     loop_.unwatch_descriptor(connection.socket.get_number());
     connection.socket = {};

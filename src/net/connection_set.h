@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "net/connection_limiter.h"
 #include "net/connection_table.h"
 #include "net/credentials.h"
+#include "net/datagram_port.h"
 #include "net/stream_handler.h"
 #include "runtime/event_loop.h"
 
@@ -30,6 +32,18 @@ class ConnectionSet : public ConnectionTable {
   // Moves connection into Phase::Handshaking or out of it.
   void set_phase(TcpConnection& connection, TcpConnection::Phase phase);
   [[nodiscard]] std::size_t get_handshake_count() const { return inbound_handshake_count_; }
+
+  // Call at most once. Destruction does not call handler.
+  DatagramPort& open_datagram_port(DatagramPortHandler& handler,
+                                   StreamAuthenticator* authenticator);
+  // Null unless it was opened.
+  [[nodiscard]] DatagramPort* get_datagram_port() const { return datagram_port_.get(); }
+  // Sends the packets that datagram streams have queued.
+  void send_packets() {
+    if (datagram_port_) {
+      datagram_port_->send_packets();
+    }
+  }
 
   // Returns false if it has failed the connection.
   bool watch_events(TcpConnection& connection, std::uint32_t events);
@@ -68,6 +82,7 @@ class ConnectionSet : public ConnectionTable {
   ConnectionLimiter limiter_;
   BufferPool buffer_pool_;
   std::size_t inbound_handshake_count_ = 0;
+  std::unique_ptr<DatagramPort> datagram_port_;
   std::vector<ConnectionId> dirty_connections_;
   std::vector<std::pair<ConnectionId, Status>> failures_;
 };

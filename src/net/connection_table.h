@@ -16,6 +16,11 @@ class ConnectionTable {
   // Includes the free slots, whose id is None.
   [[nodiscard]] const Slots& get_slots() const { return slots_; }
 
+  // Precondition: the connection has not been freed.
+  [[nodiscard]] TcpConnection& get_connection(ConnectionId id) const {
+    return *slots_[get_slot_index(id)];
+  }
+
   // Returns null if the connection has been freed.
   [[nodiscard]] TcpConnection* find_slot(ConnectionId id) const {
     const std::size_t index = get_slot_index(id);

@@ -16,16 +16,22 @@ constexpr Duration log_interval = std::chrono::seconds(10);
 
 }  // namespace
 
-Result<FileDescriptor> open_guarded_listener(const std::string& address, const Security& security) {
-  const Result<Endpoint> endpoint = resolve_endpoint(address);
-  if (!endpoint.is_ok()) {
-    return endpoint.get_status();
-  }
-  if (!endpoint->is_loopback() && !security.credentials && !security.is_network_trusted) {
+Result<Endpoint> resolve_guarded_address(const std::string& address, const Security& security) {
+  Result<Endpoint> endpoint = resolve_endpoint(address);
+  if (endpoint.is_ok() && !endpoint->is_loopback() && !security.credentials &&
+      !security.is_network_trusted) {
     return make_error(ErrorCode::InvalidArgument,
                       "refusing to listen on {}, which is not a loopback address, without TLS; set "
                       "credentials_directory in the configuration, or trusted_network = true",
                       address);
+  }
+  return endpoint;
+}
+
+Result<FileDescriptor> open_guarded_listener(const std::string& address, const Security& security) {
+  const Result<Endpoint> endpoint = resolve_guarded_address(address, security);
+  if (!endpoint.is_ok()) {
+    return endpoint.get_status();
   }
   Result<FileDescriptor> socket = open_listener(*endpoint);
   if (!socket.is_ok()) {

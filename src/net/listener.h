@@ -6,12 +6,15 @@
 #include <string_view>
 
 #include "net/credentials.h"
+#include "net/socket.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_descriptor.h"
 
 namespace tandemkv {
 
-// Binds address, unless it is beyond loopback and security has neither TLS nor a trusted network.
+// Refuses an address beyond loopback if security has neither TLS nor a trusted network.
+Result<Endpoint> resolve_guarded_address(const std::string& address, const Security& security);
+// Binds such an address.
 Result<FileDescriptor> open_guarded_listener(const std::string& address, const Security& security);
 
 // Accepts connections from a listening socket.

@@ -77,6 +77,13 @@ const sockaddr* get_socket_address(const Endpoint& endpoint) {
   return reinterpret_cast<const sockaddr*>(&endpoint.address);
 }
 
+std::array<std::uint32_t, SK_MEMINFO_VARS> read_memory_values(const FileDescriptor& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  ::getsockopt(socket.get_number(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values;
+}
+
 }  // namespace
 
 bool Endpoint::is_loopback() const {
@@ -192,10 +199,12 @@ void set_receive_buffer(const FileDescriptor& socket, int byte_count) {
   ::setsockopt(socket.get_number(), SOL_SOCKET, SO_RCVBUF, &value, sizeof value);
 }
 
+std::size_t read_socket_memory(const FileDescriptor& socket, int index) {
+  return read_memory_values(socket).at(index);
+}
+
 std::size_t measure_socket_memory(const FileDescriptor& socket) {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof values;
-  ::getsockopt(socket.get_number(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  const auto values = read_memory_values(socket);
   return std::size_t{values[SK_MEMINFO_RMEM_ALLOC]} + values[SK_MEMINFO_WMEM_QUEUED];
 }
 

@@ -56,6 +56,8 @@ bool may_have_input_ended(const FileDescriptor& socket);
 void limit_unsent_bytes(const FileDescriptor& socket, int byte_count);
 // byte_count includes the kernel's overhead.
 void set_receive_buffer(const FileDescriptor& socket, int byte_count);
+// index is one of the SK_MEMINFO constants.
+std::size_t read_socket_memory(const FileDescriptor& socket, int index);
 // Returns the memory of both buffers.
 std::size_t measure_socket_memory(const FileDescriptor& socket);
 // The close resets the connection. Otherwise the kernel keeps unsent output for minutes.

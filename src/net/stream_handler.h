@@ -15,6 +15,8 @@ class StreamHandler {
   virtual ~StreamHandler() = default;
   // An outbound connection is established, or an inbound one is accepted and authenticated.
   virtual void handle_open(ConnectionId connection) = 0;
+  // A hint that handle_input may follow soon.
+  virtual void prefetch_connection(ConnectionId /*connection*/) {}
   // input holds all unconsumed bytes and is valid during the call. Returns how many it consumed.
   // The handler must close a connection whose unconsumed input exceeds its protocol's limit, and
   // call expect_message if it leaves an incomplete message.

@@ -66,6 +66,38 @@ void StreamReader::handle_reset(TcpConnection& connection) {
   }
 }
 
+ByteBuffer& StreamReader::take_input(TcpConnection& connection, ByteBuffer& large_input) {
+  if (std::max(connection.input.get_size(), connection.message_bytes) <=
+      TcpConnection::max_copied_input_bytes) {
+    shared_input_.clear_contents();
+    shared_input_.append_bytes(connection.input.get_view());
+    return shared_input_;
+  }
+  // One allocation, with room for the last read. Doubling would exceed the reservation.
+  connection.input.reserve_tail(connection.get_missing_bytes() + connection.max_read_bytes +
+                                (connection.tls ? 2 * TlsSession::openssl_session_bytes : 0));
+  return large_input = std::move(connection.input);
+}
+
+bool StreamReader::reserve_stream_input(TcpConnection& connection) {
+  const bool is_reserved = connection.is_readable() && !connection.has_deferred_input &&
+                           (!connection.account || connection.account->input.request_turn());
+  if (!is_reserved) {
+    connections_.mark_dirty(connection);
+  }
+  return is_reserved;
+}
+
+void StreamReader::handle_stream_input(TcpConnection& connection, std::string_view bytes) {
+  ByteBuffer large_input;
+  ByteBuffer& input = take_input(connection, large_input);
+  input.append_bytes(bytes);
+  connection.total_received_bytes += bytes.size();
+  writer_.get_batches().record_input(connection, bytes.size(), /*has_reached_limit=*/false);
+  deliver_input(connection, input);
+  connections_.get_buffer_pool().reclaim_capacity(large_input);
+}
+
 void StreamReader::receive_input(TcpConnection& connection) {
   const std::size_t read_bytes = reserve_read(connection, scheduler_);
   if (read_bytes == 0) {
@@ -73,19 +105,7 @@ void StreamReader::receive_input(TcpConnection& connection) {
     return;
   }
   ByteBuffer large_input;
-  const bool is_large = std::max(connection.input.get_size(), connection.message_bytes) >
-                        TcpConnection::max_copied_input_bytes;
-  ByteBuffer& input = is_large ? large_input : shared_input_;
-  if (is_large) {
-    // One allocation, with room for the last read. Doubling would exceed the reservation.
-    connection.input.reserve_tail(connection.get_missing_bytes() + connection.max_read_bytes +
-                                  (connection.tls ? 2 * TlsSession::openssl_session_bytes : 0));
-    large_input = std::move(connection.input);
-  } else {
-    shared_input_.clear_contents();
-    shared_input_.append_bytes(connection.input.get_view());
-  }
-
+  ByteBuffer& input = take_input(connection, large_input);
   const ConnectionId id = connection.id;
   const std::uint64_t previous_bytes = connection.total_received_bytes;
   const Status status = connection.read_socket(read_bytes, input, shared_wire_input_);
@@ -133,7 +153,7 @@ void StreamReader::deliver_deferred_input() {
   for (const ConnectionId id : std::exchange(resumed_connections_, {})) {
     TcpConnection* connection = connections_.find_connection(id);
     if (connection != nullptr && std::exchange(connection->has_deferred_input, false)) {
-      if (connection->is_reset) {
+      if (connection->is_reset || connection->stream != nullptr) {
         connections_.mark_dirty(*connection);
       }
       ByteBuffer input = std::move(connection->input);

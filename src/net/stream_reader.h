@@ -25,6 +25,9 @@ class StreamReader {
   void add_link(TcpConnection& connection);
   // For an event of a connection that may have input. A link is only queued for read_links.
   void handle_readable(TcpConnection& connection);
+  // Returns whether a connection with a datagram stream takes a packet, for handle_stream_input.
+  bool reserve_stream_input(TcpConnection& connection);
+  void handle_stream_input(TcpConnection& connection, std::string_view bytes);
   // For an error or a hang-up of a connection that is not being read.
   void handle_reset(TcpConnection& connection);
   // Call once per iteration, after its events.
@@ -42,6 +45,8 @@ class StreamReader {
 
  private:
   void receive_input(TcpConnection& connection);
+  // Returns the unconsumed input of connection, in large_input or in shared_input_.
+  ByteBuffer& take_input(TcpConnection& connection, ByteBuffer& large_input);
   void queue_link(TcpConnection& link);
   // Returns the readable link that has been queued for the longest time, or null.
   TcpConnection* take_ready_link();

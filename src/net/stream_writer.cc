@@ -14,6 +14,7 @@ void StreamWriter::send_answers() {
       client->send_output(connections_.get_buffer_pool());
     }
   }
+  connections_.send_packets();
 }
 
 void StreamWriter::send_batches(Instant max_time, std::vector<ConnectionId>& resumed_connections) {
@@ -49,13 +50,17 @@ void StreamWriter::send_batches(Instant max_time, std::vector<ConnectionId>& res
     batches_.remove_finished(Instant::min(), mark_due);
   }
   batches_.end_iteration();
+  if (DatagramPort* const port = connections_.get_datagram_port()) {
+    port->get_endpoint().finish_iteration();
+    port->send_packets();
+  }
 }
 
 void StreamWriter::send_batch(TcpConnection& connection) {
   // After a pause the kernel would answer each reply with an ACK of its own
   // (journal/network/fan-in.md).
   if (const Instant now = loop_.get_time();
-      !connection.is_inbound && !connection.output.is_empty() &&
+      !connection.is_inbound && connection.stream == nullptr && !connection.output.is_empty() &&
       now - std::exchange(connection.send_time, now) >= delayed_ack_timeout) {
     delay_acknowledgements(connection.socket);
   }

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "net/datagram/datagram_endpoint.h"
+#include "net/datagram_socket.h"
 #include "net/socket.h"
 
 namespace tandemkv {
@@ -66,9 +68,30 @@ bool refill_wire_output(TcpConnection& connection, BufferPool& pool) {
   return !connection.wire_output.is_empty();
 }
 
+void write_to_stream(TcpConnection& connection, BufferPool& pool) {
+  while (!connection.wire_output.is_empty() || refill_wire_output(connection, pool)) {
+    const std::string_view unsent = connection.wire_output.get_view().substr(connection.sent_bytes);
+    const std::size_t byte_count =
+        connection.datagram_endpoint->write_bytes(*connection.stream, unsent);
+    connection.total_sent_bytes += byte_count;
+    if (byte_count < unsent.size()) {
+      connection.sent_bytes += byte_count;
+      return;
+    }
+    connection.sent_bytes = 0;
+    pool.reclaim_capacity(connection.wire_output);
+  }
+}
+
 }  // namespace
 
 std::string TcpConnection::describe_remote() const {
+  if (stream != nullptr) {
+    const PacketCipher* const cipher = stream->get_cipher();
+    return fmt::format("{} at {}",
+                       cipher != nullptr ? cipher->describe_remote() : "an unauthenticated client",
+                       format_datagram_host(stream->get_address()));
+  }
   return fmt::format(
       "{} at {}",
       tls && tls->is_established() ? tls->describe_remote() : "an unauthenticated client",
@@ -76,7 +99,15 @@ std::string TcpConnection::describe_remote() const {
 }
 
 bool TcpConnection::is_output_delivered() const {
-  return get_queued_bytes() == 0 && is_output_acknowledged(socket);
+  return get_queued_bytes() == 0 &&
+         (stream != nullptr ? !stream->awaits_acknowledgement() : is_output_acknowledged(socket));
+}
+
+Rights TcpConnection::get_rights() const {
+  if (stream != nullptr && stream->get_cipher() != nullptr) {
+    return stream->get_cipher()->get_rights();
+  }
+  return tls ? tls->get_rights() : Rights();
 }
 
 std::uint32_t TcpConnection::get_awaited_events() const {
@@ -123,6 +154,10 @@ void TcpConnection::send_output(BufferPool& pool, std::size_t max_bytes) {
   if (phase != Phase::Open && phase != Phase::Handshaking) {
     return;
   }
+  if (stream != nullptr) {
+    write_to_stream(*this, pool);
+    return;
+  }
   if (const std::size_t spilled_bytes = spill_file.get_unsent_bytes()) {
     if (!spill_file.send_bytes(socket)) {
       ::shutdown(socket.get_number(), SHUT_RDWR);
@@ -156,8 +191,27 @@ void TcpConnection::adopt_output(ByteBuffer bytes) {
   }
 }
 
+void TcpConnection::prepend_output(ByteBuffer bytes) {
+  bytes.append_bytes(wire_output.get_view().substr(std::exchange(sent_bytes, 0)));
+  wire_output = {};
+  if (!bytes.is_empty()) {
+    sealed_bytes += bytes.get_size();
+    sealed_output.push_front(std::move(bytes));
+  }
+}
+
+std::size_t TcpConnection::count_session_bytes() const {
+  // With its keys, and the reply that the next request will acknowledge.
+  constexpr std::size_t stream_bytes = 512 + SendBuffer::max_small_bytes;
+  return (tls ? tls->count_memory_bytes() : 0) + (stream != nullptr ? stream_bytes : 0);
+}
+
 std::size_t TcpConnection::count_output_capacity() const {
-  std::size_t capacity = output.get_capacity() + wire_output.get_capacity();
+  const std::size_t stream_bytes = stream != nullptr ? stream->count_held_bytes() : 0;
+  if (get_queued_bytes() == 0) {
+    return stream_bytes;
+  }
+  std::size_t capacity = stream_bytes + output.get_capacity() + wire_output.get_capacity();
   for (const ByteBuffer& buffer : sealed_output) {
     capacity += buffer.get_capacity();
   }

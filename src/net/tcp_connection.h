@@ -10,12 +10,15 @@
 #include "common/config.h"
 #include "net/buffer_pool.h"
 #include "net/input_scheduler.h"
+#include "net/socket.h"
 #include "net/spill_file.h"
 #include "net/tls.h"
 #include "runtime/file_descriptor.h"
 
 namespace tandemkv {
 
+class DatagramEndpoint;
+class DatagramStream;
 class StreamHandler;
 
 // What ConnectionLimiter counts a connection as.
@@ -47,7 +50,14 @@ struct ConnectionAccount {
   SocketUsage socket_usage;
 };
 
-// The state, buffers and socket I/O of one connection. Internal to TcpStreams.
+// What a client needs to replace a datagram stream with a socket.
+struct StreamOrigin {
+  Endpoint address;
+  Instant check_time{};  // See StreamMover.
+};
+
+// The state, buffers and socket I/O of one connection. A datagram stream may take the place of the
+// socket and of TLS (DatagramConnections). Internal to TcpStreams.
 struct TcpConnection {
   enum class Phase : std::uint8_t { Connecting, Handshaking, Open, Failed };
 
@@ -82,6 +92,8 @@ struct TcpConnection {
   // See Transport::describe_remote.
   [[nodiscard]] std::string describe_remote() const;
   [[nodiscard]] bool is_output_delivered() const;
+  // All rights if the connection is not authenticated.
+  [[nodiscard]] Rights get_rights() const;
   // The epoll events for the present state.
   [[nodiscard]] std::uint32_t get_awaited_events() const;
 
@@ -94,6 +106,11 @@ struct TcpConnection {
   void send_output(BufferPool& pool, std::size_t max_bytes = SIZE_MAX);
   // Queues bytes behind the present output, without a copy.
   void adopt_output(ByteBuffer bytes);
+  // Queues bytes before the present output. Precondition: there is no TLS and no spilled output.
+  void prepend_output(ByteBuffer bytes);
+  // The fixed memory of its TLS session or datagram stream.
+  [[nodiscard]] std::size_t count_session_bytes() const;
+  // Of the buffers that hold output.
   [[nodiscard]] std::size_t count_output_capacity() const;
   // Moves the output to spill_file.
   Status spill_output(BufferPool& pool);
@@ -116,6 +133,8 @@ struct TcpConnection {
   BatchTiming batch_timing;           // Unless is_inbound.
   std::uint64_t input_iteration = 0;  // The last one that read the socket.
   FileDescriptor socket;
+  const DatagramStream* stream = nullptr;  // Only while socket is closed.
+  DatagramEndpoint* datagram_endpoint = nullptr;
   StreamHandler* handler = nullptr;  // Null after close_after_flush.
   std::unique_ptr<TlsSession> tls;   // Null before and during a step of HandshakeRunner.
   bool claims_priority = false;      // See HandshakeRunner.
@@ -136,9 +155,11 @@ struct TcpConnection {
   std::size_t message_bytes = 0;  // See TcpStreams::expect_message. 0 if it is unknown.
   std::uint64_t total_received_bytes = 0;
   std::uint64_t total_sent_bytes = 0;
+  std::uint64_t next_check_bytes = 0;  // See StreamMover.
   InboundKind inbound_kind = InboundKind::None;
   std::uint64_t accept_sequence = 0;
   std::unique_ptr<ConnectionAccount> account;  // Null for outbound connections and links.
+  std::unique_ptr<StreamOrigin> stream_origin;
 };
 
 }  // namespace tandemkv

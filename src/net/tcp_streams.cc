@@ -29,6 +29,12 @@ Result<std::uint16_t> TcpStreams::start_listening(const std::string& address,
 
 void TcpStreams::stop_listening() { opener_.stop_listening(); }
 
+DatagramConnections* TcpStreams::enable_datagrams(StreamAuthenticator* authenticator) {
+  return security_.credentials && authenticator == nullptr
+             ? nullptr
+             : &datagrams_.emplace(loop_, connections_, opener_, reader_, authenticator);
+}
+
 ConnectionId TcpStreams::open_connection(const std::string& address, StreamHandler& handler) {
   return opener_.open_connection(address, handler);
 }
@@ -116,7 +122,10 @@ Rights TcpStreams::get_rights(ConnectionId id) const {
     return {};
   }
   const TcpConnection* connection = connections_.find_connection(id);
-  return connection != nullptr && connection->tls ? connection->tls->get_rights() : no_rights;
+  return connection != nullptr && (connection->tls || (connection->stream != nullptr &&
+                                                       connection->stream->get_cipher() != nullptr))
+             ? connection->get_rights()
+             : no_rights;
 }
 
 std::string TcpStreams::describe_remote(ConnectionId id) const {
@@ -242,14 +251,20 @@ void TcpStreams::handle_events(int descriptor, std::uint32_t events) {
 }
 
 Instant TcpStreams::get_deadline() const {
-  return reader_.has_work() ? Instant()
-                            : std::min({connections_.get_deadline(), opener_.get_deadline(),
-                                        writer_.get_batches().get_deadline()});
+  DatagramPort* const port = connections_.get_datagram_port();
+  return reader_.has_work()
+             ? Instant()
+             : std::min({connections_.get_deadline(), opener_.get_deadline(),
+                         writer_.get_batches().get_deadline(),
+                         port != nullptr ? port->get_endpoint().get_deadline() : Instant::max()});
 }
 
 void TcpStreams::run_deferred_work() {
   reader_.read_links();
   opener_.run_timers();
+  if (DatagramPort* const port = connections_.get_datagram_port()) {
+    port->get_endpoint().run_timers();
+  }
   connections_.fail_excess_connections();
   reader_.deliver_deferred_input();
   connections_.report_failures();

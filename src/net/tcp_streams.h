@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "common/byte_buffer.h"
@@ -10,6 +11,7 @@
 #include "net/connection_set.h"
 #include "net/connection_slot.h"
 #include "net/credentials.h"
+#include "net/datagram_connections.h"
 #include "net/inbound_policy.h"
 #include "net/stream_handler.h"
 #include "net/stream_reader.h"
@@ -34,6 +36,9 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   Result<std::uint16_t> start_listening(const std::string& address, StreamHandler& handler);
   // Not callable from a handler.
   void stop_listening();
+
+  // See TcpTransport. Returns null if the credentials need an authenticator, and it is null.
+  DatagramConnections* enable_datagrams(StreamAuthenticator* authenticator);
 
   ConnectionId open_connection(const std::string& address, StreamHandler& handler);
   void close_connection(ConnectionId id);
@@ -109,6 +114,7 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   ConnectionOpener opener_;
   StreamWriter writer_;
   StreamReader reader_;
+  std::optional<DatagramConnections> datagrams_;
 };
 
 }  // namespace tandemkv

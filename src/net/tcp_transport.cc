@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/prefetch.h"
 
 namespace tandemkv {
 
@@ -15,8 +16,31 @@ Result<std::uint16_t> TcpTransport::start_listening(const std::string& address,
   return streams_.start_listening(address, *this);
 }
 
+Status TcpTransport::accept_datagrams(const std::string& address, TransportHandler& handler,
+                                      StreamAuthenticator* authenticator) {
+  inbound_handler_ = &handler;
+  enable_datagrams(authenticator);
+  return datagrams_ != nullptr ? datagrams_->start_listening(address, *this) : Status();
+}
+
+void TcpTransport::add_metrics(MetricList& list) const {
+  if (datagrams_ != nullptr) {
+    datagrams_->add_metrics(list);
+  }
+}
+
 ConnectionId TcpTransport::open_connection(const std::string& address, TransportHandler& handler) {
-  const ConnectionId connection = streams_.open_connection(address, *this);
+  return start_framing(streams_.open_connection(address, *this), handler);
+}
+
+ConnectionId TcpTransport::open_client_connection(const std::string& address, NodeId target,
+                                                  TransportHandler& handler) {
+  return datagrams_ != nullptr && inbound_handler_ == nullptr
+             ? start_framing(datagrams_->open_connection(address, target, *this), handler)
+             : open_connection(address, handler);
+}
+
+ConnectionId TcpTransport::start_framing(ConnectionId connection, TransportHandler& handler) {
   get_framing(connection) = {connection, &handler, max_node_frame_bytes};
   if (requires_outbound_reservations_) {
     streams_.require_input_reservations(connection);
@@ -65,6 +89,11 @@ void TcpTransport::handle_open(ConnectionId connection) {
   framing.handler->handle_open(connection);
 }
 
+void TcpTransport::prefetch_connection(ConnectionId connection) {
+  prefetch_object(&get_framing(connection));
+  inbound_handler_->prefetch_connection(connection);
+}
+
 std::size_t TcpTransport::handle_input(ConnectionId connection, std::string_view input) {
   if (const Framing& framing = framings_[get_slot_index(connection)];
       framing.max_payload_bytes >= max_node_frame_bytes) {
@@ -85,6 +114,11 @@ std::size_t TcpTransport::handle_input(ConnectionId connection, std::string_view
     const std::optional<std::string_view> payload = take_frame(rest);
     if (!payload) {
       streams_.expect_message(connection, frame_header_bytes + get_payload_size(rest).value_or(0));
+      break;
+    }
+    if (framing.max_payload_bytes == max_hello_frame_bytes && datagrams_ != nullptr &&
+        get_frame_type<MessageType>(*payload) == StreamMove::type) [[unlikely]] {
+      datagrams_->get_mover().handle_request(connection, *payload);
       break;
     }
     framing.handler->handle_frame(connection, *payload);

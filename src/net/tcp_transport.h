@@ -28,7 +28,19 @@ class TcpTransport final : public Transport, private StreamHandler {
   // Call at most once. See TcpStreams::start_listening.
   Result<std::uint16_t> start_listening(const std::string& address, TransportHandler& handler);
 
+  // Call at most one of these two, once. With credentials they need an authenticator, which must
+  // outlive this object, and do nothing without one. The first makes open_client_connection prefer
+  // a datagram stream. The second accepts such streams on the UDP port of address.
+  void enable_datagrams(StreamAuthenticator* authenticator = nullptr) {
+    datagrams_ = streams_.enable_datagrams(authenticator);
+  }
+  Status accept_datagrams(const std::string& address, TransportHandler& handler,
+                          StreamAuthenticator* authenticator = nullptr);
+  void add_metrics(MetricList& list) const;
+
   ConnectionId open_connection(const std::string& address, TransportHandler& handler) override;
+  ConnectionId open_client_connection(const std::string& address, NodeId target,
+                                      TransportHandler& handler) override;
   void close_connection(ConnectionId connection) override;
   ByteBuffer* get_output(ConnectionId connection) override;
   ByteBuffer* get_timed_output(ConnectionId connection, Duration max_delay) override {
@@ -72,12 +84,15 @@ class TcpTransport final : public Transport, private StreamHandler {
   };
 
   void handle_open(ConnectionId connection) override;
+  void prefetch_connection(ConnectionId connection) override;
   std::size_t handle_input(ConnectionId connection, std::string_view input) override;
   void finish_input() override;
   void handle_close(ConnectionId connection, const Status& reason) override;
+  ConnectionId start_framing(ConnectionId connection, TransportHandler& handler);
   Framing& get_framing(ConnectionId connection);
 
   TcpStreams streams_;
+  DatagramConnections* datagrams_ = nullptr;
   bool requires_outbound_reservations_ = false;
   TransportHandler* inbound_handler_ = nullptr;
   std::vector<Framing> framings_;  // Indexed by get_slot_index.

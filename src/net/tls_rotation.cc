@@ -34,7 +34,7 @@ TlsRotation::Action TlsRotation::run_pending_work(Instant now) {
         previous != context_) {
       unchecked_connections_.clear();
       for (const auto& connection : slots_) {
-        if (connection->phase == TcpConnection::Phase::Open) {
+        if (connection->phase == TcpConnection::Phase::Open && connection->tls) {
           update_connection(*connection);
         }
       }

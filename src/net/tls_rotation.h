@@ -31,6 +31,10 @@ class TlsRotation {
   [[nodiscard]] const std::shared_ptr<const TlsContext>& get_context() const { return context_; }
   // Call at the end of a handshake, which may have begun before the last reload.
   void update_connection(TcpConnection& connection);
+  // Call when connection has taken over the session of another, whose checks end with it.
+  void adopt_session(const TcpConnection& connection) {
+    unchecked_connections_.push_back(connection.id);
+  }
   // Checks at most one connection.
   [[nodiscard]] Action run_pending_work(Instant now);
   [[nodiscard]] Instant get_deadline() const;

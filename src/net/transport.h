@@ -31,6 +31,8 @@ class TransportHandler {
   virtual ~TransportHandler() = default;
   // An outbound connection is established, or an inbound one is accepted and authenticated.
   virtual void handle_open(ConnectionId connection) = 0;
+  // A hint that a frame of an inbound connection may follow soon.
+  virtual void prefetch_connection(ConnectionId /*connection*/) {}
   // Shows the input of a link between nodes before its frames are handled.
   virtual void preview_frames(std::string_view /*frames*/) {}
   // May be called after the clients' frames of an iteration. The replies that exist on return are
@@ -50,6 +52,11 @@ class Transport {
 
   // Never blocks. Frames may be queued at once. A failure arrives as handle_close.
   virtual ConnectionId open_connection(const std::string& address, TransportHandler& handler) = 0;
+  // For the many connections of applications, which each carry few requests. It may use UDP.
+  virtual ConnectionId open_client_connection(const std::string& address, NodeId /*target*/,
+                                              TransportHandler& handler) {
+    return open_connection(address, handler);
+  }
   // Attempts to send what is queued, then closes. The handler gets no further call for it.
   virtual void close_connection(ConnectionId connection) = 0;
   // Returns the buffer to which whole frames may be appended, or null if the connection is closed.
@@ -70,7 +77,7 @@ class Transport {
     }
   }
   [[nodiscard]] virtual std::size_t get_queued_bytes(ConnectionId connection) const = 0;
-  // Whether the other side's kernel has acknowledged all output.
+  // Whether the other side has acknowledged all output: its kernel, or over UDP its event loop.
   [[nodiscard]] virtual bool is_output_delivered(ConnectionId /*connection*/) const {
     return false;
   }

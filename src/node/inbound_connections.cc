@@ -166,6 +166,9 @@ bool InboundConnections::send_description(ConnectionId connection, Connection& s
       node.address = configured_node->address;
     }
   }
+  // The map may grow, so no field can follow it. A client ignores a setting that it does not know.
+  description.map.settings.assignments.push_back(
+      fmt::format("settings.datagram_clients={}", config_.settings.datagram_clients));
   transport_.send_message(connection, description);
   return true;  // Closing the connection here could truncate a large description.
 }

@@ -186,7 +186,7 @@ void add_storage_metrics(MetricList& list, const Node& node, const Wal& wal) {
 }  // namespace
 
 std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonitor& monitor,
-                           const Security& security) {
+                           const Security& security, const TcpTransport& transport) {
   MetricList list;
   add_process_metrics(list, security);
   add_request_metrics(list, node.get_counters());
@@ -199,6 +199,7 @@ std::string format_metrics(const Node& node, const Wal& wal, const ProcessMonito
   list.add_histogram("request_batch_seconds", "Time to execute a batch of requests",
                      monitor.get_iteration_time());
   list.add_gauge("connections", "Inbound connections", node.get_connection_count());
+  transport.add_metrics(list);
   const std::filesystem::space_info space = monitor.get_disk_space();
   list.add_gauge(
       "disk_full", "1 if the node's replicas take no writes that add data",

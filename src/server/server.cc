@@ -242,7 +242,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   if (!self->metrics_address.empty()) {
     endpoint.add_page("/health", [&] { return make_health_page(**node, *security); });
     endpoint.add_page("/metrics", [&] {
-      return HttpEndpoint::Page{.text = format_metrics(**node, *storage->wal, monitor, *security)};
+      return HttpEndpoint::Page{
+          .text = format_metrics(**node, *storage->wal, monitor, *security, transport)};
     });
     if (Status status = endpoint.start_listening(self->metrics_address, *security);
         !status.is_ok()) {
@@ -262,6 +263,13 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   }
   while (!(*node)->is_ready()) {
     loop.run_iteration();
+  }
+  // First, since a client that finds only the TCP port open keeps that connection.
+  if (const Status status = config.settings.datagram_clients
+                                ? transport.accept_datagrams(address, (*node)->get_connections())
+                                : Status();
+      !status.is_ok()) {
+    spdlog::warn("clients will use TCP: {}: {}", address, status.message);
   }
   if (const auto port = transport.start_listening(address, (*node)->get_connections());
       !port.is_ok()) {

@@ -41,6 +41,7 @@ enum class MessageType : std::uint8_t {
   PingReply = 12,
   ClusterDescription = 14,  // See cluster/cluster_description.h.
   ChangeNotice = 20,        // See wire/subscriptions.h.
+  StreamMove = 24,          // See net/stream_mover.h.
   // Between nodes; see node/heartbeat.h, raft/messages.h and shard/messages.h.
   Heartbeat = 32,
   Append = 33,

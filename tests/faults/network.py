@@ -95,7 +95,20 @@ class RoutedNetwork:
         """Until heal_links, clients reach only the HTTP endpoint of node_id."""
         run_command("nft -f -", "table ip faults { chain output {"
                     " type filter hook output priority 0;"
-                    f" ip daddr 10.0.{node_id}.2 tcp dport 7400 drop; }}; }}\n")
+                    f" ip daddr 10.0.{node_id}.2 meta l4proto {{ tcp, udp }} th dport 7400 drop;"
+                    " }; }\n")
+
+    def drop_datagrams(self, loss_percent: int) -> None:
+        """Silently drops UDP packets in both directions, at an MTU of 1,500."""
+        rule = f"meta l4proto udp numgen random mod 100 <= {loss_percent - 1} drop"
+        for node_id in self.addresses:
+            # On ingress, so that the sender gets no error.
+            for prefix, device in (("", f"node{node_id}"),
+                                   (f"ip netns exec node{node_id} ", "uplink")):
+                run_command(f"{prefix}ip link set {device} mtu 1500 gso_max_segs 1")
+                run_command(f"{prefix}nft -f -", f"table ip loss_{device} {{ chain input {{"
+                            " type filter hook input priority 0;"
+                            f" iifname {device} {rule}; }}; }}\n")
 
     def partition_nodes(self, first_side: list[int], second_side: list[int]) -> None:
         self.drop_packets(first_side, second_side)

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
+from datagram_scenarios import DATAGRAM_CLIENTS, run_blocked_datagrams, run_lossy_datagrams
 from gateway_failover import run_gateway_failover
 from health_scenarios import (MANY_CLIENTS, make_cpu_shortage, make_hung_disk, run_flapping_node,
                               run_limited_links, run_saturated_loops, run_unreachable_leader)
@@ -497,6 +498,8 @@ SCENARIOS = {
     "unreachable_leader": Scenario(run_unreachable_leader, QUICK_LEADER_RETURN, True),
     "flapping_node": Scenario(run_flapping_node),
     "limited_links": Scenario(run_limited_links, needs_namespaces=True),
+    "lossy_datagrams": Scenario(run_lossy_datagrams, DATAGRAM_CLIENTS, True),
+    "blocked_datagrams": Scenario(run_blocked_datagrams, DATAGRAM_CLIENTS, True),
     "leader_crash": Scenario(run_leader_crash),
     "crash_failover": Scenario(make_failover_trials(is_silent=False), QUICK_LEADER_RETURN),
     "silent_failover": Scenario(make_failover_trials(is_silent=True), QUICK_LEADER_RETURN),

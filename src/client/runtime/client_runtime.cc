@@ -65,6 +65,9 @@ ClientHost::ClientHost(LocatedCluster cluster)
       security(std::move(cluster.security)),
       loop(config.settings.poll_duration),
       transport(loop, security) {
+  if (config.settings.datagram_clients) {
+    transport.enable_datagrams();
+  }
   loop.add_work_hook([this] { return core_timers.run_due_timers(loop.get_time()); });
 }
 
@@ -303,6 +306,7 @@ std::string ClientRuntime::format_metrics() {
   const auto task = std::make_shared<std::packaged_task<std::string()>>([this] {
     MetricList list;
     core_->add_metrics(list);
+    host_->transport.add_metrics(list);
     if (host_->security.credentials) {
       host_->security.credentials->add_metrics(list);
     }

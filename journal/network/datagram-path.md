@@ -1,0 +1,65 @@
+# A datagram path for clients
+
+Model-labelled work. It revises [tcp-or-udp.md](tcp-or-udp.md). The rules are M1 to M9 in [datagrams.md](../../docs/rules/datagrams.md).
+
+## Problem
+
+With 2,000 clients an operation took 3.7 to 4.0 packets, of which 1.1 were TCP's pure ACKs of replies, and each connection has a socket, an epoll entry and
+timers in the kernel. An echo server took 10.1 to 11.2 µs per exchange over TCP, and 6.9 to 7.7 over UDP with `recvmmsg` and `sendmmsg`. An incorrect prototype, without
+retransmission or a duplicate filter, saved 26% of the saturated loops' time.
+
+## Options
+
+The node's time per exchange of 128 bytes over 5,000 connections, without sockets, in three runs:
+
+| Candidate | µs | Heap per connection | Packets |
+|---|---|---|---|
+| TLS 1.3 over TCP | 6.9 to 7.4 | 13 KiB | 3 |
+| DTLS 1.2, OpenSSL 3.0, which still needs a reliable layer | 4.6 to 6.1 | 35 to 53 KiB | 2 |
+| QUIC, ngtcp2 0.12 | 12.0 to 12.9 | 98 KiB | 3, even with a `max_ack_delay` of 2 s |
+| A thin stream, with AES-256-GCM on shared contexts | 2.2 to 2.5 | Below 1 KiB | 2 |
+
+Requests as single datagrams with a filter by request id are unsound: a write gets `overloaded`, and a delayed copy then executes (R6). Several other rules need the order of a
+connection's frames. So the path is a byte stream, and the `Transport` contract stays.
+
+The stream replaces only the socket of a `TcpConnection`. A transport of its own would touch fewer cache lines, but would repeat the batching, the memory accounts and the limiter.
+Falling back to TCP and moving to it also keep the connection's id this way.
+
+## Where the first design was wrong
+
+| It said | What was built, and why |
+|---|---|
+| Clusters without credentials run Noise with a constant secret | They use no cryptography. The keys served there only to make a replay fail, and a random id that the node draws for each Open does that too (M2). It saves 0.19 ms per handshake and the cipher per packet |
+| One connection id, found in a hash table | Each side chooses its id, whose low bits are the index of its slot |
+| Each packet has `sent_end`, the end of the sender's batch | The first packet of an exempt reply withholds the new acknowledgement instead (M5). Output with a timer needs neither |
+| A node resends its reply when a request is repeated | It only acknowledges, and the client reports the gap (M6). No test could catch the removal of the resend, and after a stall of the node it repeated replies that had arrived |
+| A full node answers `is_full` | It stays silent, and reports a gap when it reads again. The sender's timeouts are the probes |
+| A busy client reconnects over TCP | A close looks like a failure of the node: calls become uncertain and subscriptions restart. The stream moves under the open connection (M9). The trigger is bytes, since small packets are cheaper over UDP at any rate |
+| Reopen a stream after 2^23 packets | For the same reason, a cipher must derive its keys from the packet number |
+| A window of 10 packets | 32. TCP's kernel acknowledges while a game is in its frame, but a stream waits for the next poll, so each further window of a 30 KB login would cost a frame |
+| A node's send timeout applies to all output | Only if the window is full. A commit notice would otherwise close the connection of each client that pauses for 10 s |
+| A crashed client's stream ends after an idle hour | A keepalive every 30 s finds it by ICMP, and keeps the entries of firewalls |
+| Fall back after 1 to 3 s | After 300 ms. The client closes a connection that is silent for 2 s, so it would never have got there |
+| A read limit per stream and iteration | None. All streams share one queue in the kernel, so only the window of 64 packets bounds one client's burst |
+
+## Wrong guesses
+
+- Packet numbers make the round trip of a retransmission unambiguous, so Karn's rule seemed needless. But a stalled receiver reads the original and the copy together, and the short sample
+  ended the backoff: each exchange with a client that polls slowly had a retransmission.
+- `std::ranges::copy` of GCC 12 copies bytes one by one. It took 1.3% of the nodes' time.
+- A field after the map in `ClusterDescription` would be misread once the map grows. The setting travels among the map's settings instead.
+
+## Measurements
+
+The dense shape at 90,000 operations/s on 5 cores, with tmpfs and 250 µs per WAL write, in runs of 15 s on a machine that was compiling:
+
+| | Loop, µs per operation | All threads | Packets per operation |
+|---|---|---|---|
+| TCP | 38.1, 39.9 | 43.4, 45.5 | 3.74 |
+| UDP | 33.0, 34.3, 32.8 | 38.8, 39.9, 39.1 | 3.01 to 3.06 |
+
+## Not built
+
+- `UDP_GRO`. It needs a buffer of 64 KiB for each packet of a batch, and long values are rare or move to TCP.
+- Selective acknowledgements. A window is at most 75 KB, and reordering within one flow is rare.
+- A return from TCP to a stream. A connection that has fallen back or moved stays on TCP until it ends.

@@ -1,0 +1,1 @@
+tandemkv_add_library(datagram DETERMINISTIC DEPENDS tandemkv_wire)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "net/connection_opener.h"
+#include "net/connection_set.h"
+#include "net/stream_mover.h"
+#include "net/stream_reader.h"
+
+namespace tandemkv {
+
+// Lets connections use a datagram stream in place of a TCP socket. Everything above the socket
+// stays the same: buffers, batches, memory accounts and limits.
+class DatagramConnections final : private DatagramPortHandler {
+ public:
+  // authenticator may be null.
+  DatagramConnections(EventLoop& loop, ConnectionSet& connections, ConnectionOpener& opener,
+                      StreamReader& reader, StreamAuthenticator* authenticator);
+
+  Status start_listening(const std::string& address, StreamHandler& handler);
+  // Uses TCP if the node does not accept a stream. No byte has been sent by then.
+  ConnectionId open_connection(const std::string& address, NodeId target, StreamHandler& handler);
+  [[nodiscard]] StreamMover& get_mover() { return mover_; }
+  void add_metrics(MetricList& list) const;
+
+ private:
+  bool open_stream(TcpConnection& connection, const Endpoint& address, NodeId target);
+  [[nodiscard]] bool is_udp_blocked() const;
+
+  void prefetch_owners(std::span<const ConnectionId> owners) override;
+  ConnectionId accept_stream(const DatagramStream& stream) override;
+  void handle_stream_open(ConnectionId owner) override;
+  bool accepts_stream_input(ConnectionId owner) override;
+  void handle_stream_input(ConnectionId owner, std::string_view bytes) override;
+  void handle_stream_writable(ConnectionId owner) override;
+  void handle_stream_end(ConnectionId owner, StreamEnd reason) override;
+
+  EventLoop& loop_;
+  ConnectionSet& connections_;
+  ConnectionOpener& opener_;
+  StreamReader& reader_;
+  DatagramPort& port_;
+  StreamMover mover_;
+  const bool has_authenticator_;
+  StreamHandler* inbound_handler_ = nullptr;
+  bool has_opened_stream_ = false;
+  ConnectionId unanswered_connection_ = ConnectionId::None;  // The last whose Open timed out.
+  Instant unanswered_time_;
+  std::uint64_t fallback_count_ = 0;
+};
+
+}  // namespace tandemkv
