@@ -1,9 +1,12 @@
 #include "server/heap_reserve.h"
 
+#include <linux/mman.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <memory>
+#include <set>
 
 #include "common/yield_point.h"
 
@@ -14,7 +17,8 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::size_t min_used_bytes = 64 * mebibyte;
+constexpr std::size_t min_used_bytes = 8 * mebibyte;
+constexpr std::size_t spare_bytes = 64 * mebibyte;
 // mimalloc takes regions in segments of this size, and at most 64 regions.
 constexpr std::size_t segment_bytes = 32 * mebibyte;
 // Each of a node's 15 or so threads may take a segment, which a smaller node cannot afford.
@@ -40,6 +44,31 @@ void add_region([[maybe_unused]] std::size_t byte_count) {
   mi_manage_os_memory(region, byte_count, /*is_committed=*/true, /*is_large=*/true,
                       /*is_zero=*/true, /*numa_node=*/-1);
 #endif
+}
+
+// Returns the segments in which the calling thread has small blocks.
+std::set<char*> list_own_segments() {
+  std::set<char*> segments;
+#ifdef TANDEMKV_USES_MIMALLOC
+  mi_heap_visit_blocks(
+      mi_heap_get_default(), /*visit_all_blocks=*/false,
+      [](const mi_heap_t*, const mi_heap_area_t* area, void*, std::size_t, void* context) {
+        if (char* const blocks = static_cast<char*>(area->blocks); area->block_size < mebibyte) {
+          static_cast<std::set<char*>*>(context)->insert(
+              blocks - reinterpret_cast<std::uintptr_t>(blocks) % segment_bytes);
+        }
+        return true;
+      },
+      &segments);
+#endif
+  return segments;
+}
+
+// A node allocates its replicas and connections, which every request uses, before its first region.
+// MADV_COLLAPSE needs Linux 6.1. Where it fails, khugepaged does the same more slowly.
+void move_to_huge_pages(char* segment) {
+  ::madvise(segment, segment_bytes, MADV_HUGEPAGE);
+  ::madvise(segment, segment_bytes, MADV_COLLAPSE);
 }
 
 // By default, freed memory returns to the kernel after 25 ms, and the page faults of its next use
@@ -70,12 +99,17 @@ HeapReserve::HeapReserve(EventLoop& loop, const Settings& settings)
 }
 
 void HeapReserve::follow_usage(std::size_t used_bytes) {
-  const std::size_t target_bytes = std::min(used_bytes / 4 * 5 + min_used_bytes, max_bytes_);
+  const std::size_t target_bytes = std::min(used_bytes / 4 * 5 + spare_bytes, max_bytes_);
   // The regions grow just fast enough for 64 of them to reach max_bytes_.
   const std::size_t growth_divisor = max_bytes_ <= max_reserve_bytes / 16 ? 16 : 8;
   const std::size_t region_bytes =
       (reserved_bytes_ / growth_divisor / segment_bytes + 1) * segment_bytes;
   if (used_bytes >= min_used_bytes && reserved_bytes_ + region_bytes <= target_bytes) {
+    if (reserved_bytes_ == 0) {
+      worker_.submit_job(
+          [segments = list_own_segments()] { std::ranges::for_each(segments, move_to_huge_pages); },
+          [] {});
+    }
     reserved_bytes_ += region_bytes;
     worker_.submit_job([region_bytes] { add_region(region_bytes); }, [] {});
   }
