@@ -12,31 +12,21 @@
 namespace tandemkv {
 
 void InboundConnections::handle_open(ConnectionId connection) {
-  connections_[connection].rights = transport_.get_rights(connection);
+  connections_.add_value(connection).rights = transport_.get_rights(connection);
   worker_.add_connection(connection);
 }
 
-InboundConnections::Connection* InboundConnections::find_connection(ConnectionId connection) {
-  if (recent_connection_.first != connection) {
-    const auto item = connections_.find(connection);
-    if (item == connections_.end()) {
-      return nullptr;
-    }
-    recent_connection_ = {connection, &item->second};
-  }
-  return recent_connection_.second;
-}
-
 void InboundConnections::handle_close(ConnectionId connection, const Status& /*reason*/) {
-  recent_connection_ = {};
   worker_.remove_connection(connection);
   reachability_.remove_client(connection);
   if (admin_close_handler_) {
     admin_close_handler_(connection);
   }
-  const auto item = connections_.extract(connection);
-  if (!item.empty() && item.mapped().peer != NodeId::None) {
-    links_.handle_inbound_close(item.mapped().peer);
+  const Connection* const state = connections_.find_value(connection);
+  const NodeId peer = state != nullptr ? state->peer : NodeId::None;
+  connections_.erase_value(connection);
+  if (peer != NodeId::None) {
+    links_.handle_inbound_close(peer);
   }
 }
 
@@ -46,7 +36,7 @@ void InboundConnections::drop_connection(ConnectionId connection) {
 }
 
 void InboundConnections::handle_frame(ConnectionId connection, std::string_view payload) {
-  Connection* const state = find_connection(connection);
+  Connection* const state = connections_.find_value(connection);
   bool is_valid = state != nullptr;
   if (is_valid && state->peer != NodeId::None) {
     links_.note_contact(state->peer);
@@ -72,13 +62,8 @@ Status InboundConnections::check_node_version(ClusterVersion max_cluster_version
 }
 
 void InboundConnections::follow_cluster_version() {
-  std::vector<ConnectionId> ids;
-  for (const auto& [connection, state] : connections_) {
-    ids.push_back(connection);
-  }
-  std::ranges::sort(ids);  // The order of a hash table must not affect behavior.
-  for (const ConnectionId connection : ids) {
-    const Connection& state = *find_connection(connection);
+  for (const ConnectionId connection : connections_.list_connections()) {
+    const Connection& state = *connections_.find_value(connection);
     const bool has_version = check_node_version(state.max_cluster_version).is_ok();
     if (state.peer != NodeId::None && !has_version) {
       drop_connection(connection);
@@ -233,7 +218,7 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
     // Only the latest connection counts, so every message is of the boot that the link names.
     if (const ConnectionId previous = links_.accept_connection(connection, hello);
         previous != ConnectionId::None) {
-      find_connection(previous)->peer = NodeId::None;
+      connections_.find_value(previous)->peer = NodeId::None;
       drop_connection(previous);
     }
     // The peer may be the only way to a newer map, if all nodes of this node's map are gone.

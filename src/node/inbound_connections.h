@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <functional>
 
+#include "net/connection_map.h"
 #include "node/identity_poll.h"
 #include "node/node_identity.h"
 #include "node/peer_links.h"
@@ -41,7 +40,7 @@ class InboundConnections final : public TransportHandler {
     admin_handler_ = std::move(handler);
     admin_close_handler_ = std::move(close_handler);
   }
-  [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+  [[nodiscard]] std::size_t get_connection_count() const { return connections_.get_size(); }
   // J2: closes the links of nodes that lack the new cluster version, and tells it to the clients.
   void follow_cluster_version();
 
@@ -63,7 +62,6 @@ class InboundConnections final : public TransportHandler {
     NodeId peer = NodeId::None;  // Set on a replication link.
   };
 
-  Connection* find_connection(ConnectionId connection);
   void drop_connection(ConnectionId connection);
   [[nodiscard]] bool has_cluster() const { return map_.cluster_id != ClusterId::None; }
   [[nodiscard]] Status check_node_version(ClusterVersion max_cluster_version) const;
@@ -93,8 +91,7 @@ class InboundConnections final : public TransportHandler {
   AdminHandler admin_handler_;
   std::function<void(ConnectionId)> admin_close_handler_;
   bool is_accepting_ = false;
-  absl::node_hash_map<ConnectionId, Connection> connections_;
-  std::pair<ConnectionId, Connection*> recent_connection_{};
+  ConnectionMap<Connection> connections_;
 };
 
 }  // namespace tandemkv

@@ -143,6 +143,20 @@ void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard) const {
   }
 }
 
+bool ReplicaSet::send_commit_notice(ConnectionId connection, const CommitNotice& write) const {
+  const Replica& replica = *find_replica(write.shard);
+  if (replica.get_leader() == nullptr || replica.get_term() != write.commit.term) {
+    replica.send_shard_info(connection);
+    return true;
+  }
+  const Position commit{write.commit.term, replica.get_raft_state().get_commit_index()};
+  if (commit < write.commit) {
+    return false;
+  }
+  environment_.transport.send_message(connection, CommitNotice{write.shard, commit});
+  return true;
+}
+
 Status ReplicaSet::check_store_generations() {
   for (const Replica* replica : replicas_) {
     const HardState& hard_state = replica->get_raft_state().get_hard_state();

@@ -37,6 +37,8 @@ class ReplicaSet {
   [[nodiscard]] bool is_map_confirmed() const { return is_map_confirmed_; }
   [[nodiscard]] bool has_suspended_replica() const;
   void send_shard_info(ConnectionId connection, ShardId shard) const;
+  // See CommitNotices::Sender.
+  [[nodiscard]] bool send_commit_notice(ConnectionId connection, const CommitNotice& write) const;
   [[nodiscard]] const Placement& get_initial_placement() const { return initial_placement_; }
 
   // A tick runs the timers of a few replicas per call, so that requests pass in between.

@@ -31,6 +31,7 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
     prefetch_object(&requests_[request_count_ + 2]);
     prefetch_bytes(requests_[request_count_ + 1].operations.data(), 2 * sizeof(Operation));
   }
+  environment_.commit_notices.prefetch_connection(connection);
   item.connection = connection;
   item.encoded_request = encoded_request;
   if (is_copied) {
@@ -126,10 +127,15 @@ void RequestBatch::prefetch_elements() {
 void RequestBatch::run_requests() {
   const std::span items(requests_.data(), std::exchange(request_count_, 0));
   operation_count_ = 0;
-  if (!items.empty()) {
-    environment_.clock.refresh_time();  // X7: the time of a request follows its submission.
+  if (items.empty()) {
+    return;
   }
+  environment_.clock.refresh_time();  // X7: the time of a request follows its submission.
   prefetch_state(items);
+  for (const DecodedRequest& item : items) {
+    environment_.commit_notices.send_with_reply(
+        item.connection, std::bind_front(&ReplicaSet::send_commit_notice, &replicas_));
+  }
   for (const DecodedRequest& item : items) {
     run_request(item);
   }

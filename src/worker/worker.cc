@@ -150,25 +150,6 @@ Status Worker::finish_recovery(const WalRecovery& recovery) {
   return {};
 }
 
-bool Worker::send_commit_notice(ConnectionId connection, const CommitNotice& write) {
-  const Replica& replica = *replicas_.find_replica(write.shard);
-  if (replica.get_leader() == nullptr || replica.get_term() != write.commit.term) {
-    replica.send_shard_info(connection);
-    return true;
-  }
-  const Position commit{write.commit.term, replica.get_raft_state().get_commit_index()};
-  if (commit < write.commit) {
-    return false;
-  }
-  environment_.transport.send_message(connection, CommitNotice{write.shard, commit});
-  return true;
-}
-
-bool Worker::add_request(ConnectionId connection, Rights rights, std::string_view encoded_request) {
-  commit_notices_.send_with_reply(connection, std::bind_front(&Worker::send_commit_notice, this));
-  return request_batch_.add_request(connection, rights, encoded_request);
-}
-
 template <typename Message>
 bool Worker::deliver_message(NodeId sender, std::string_view payload) {
   Message message;
@@ -295,7 +276,7 @@ void Worker::start_tick() {
   scrub_coordinator_.run_timers();
   readability_checker_.run_timers();
   balancer_.run_timers();
-  commit_notices_.send_to_idle_connections(std::bind_front(&Worker::send_commit_notice, this));
+  commit_notices_.send_to_idle_connections(std::bind_front(&ReplicaSet::send_commit_notice, &replicas_));
 }
 
 Instant Worker::run_replicas() {

@@ -56,7 +56,8 @@ class Worker {
   void add_connection(ConnectionId connection) { commit_notices_.add_connection(connection); }
   void remove_connection(ConnectionId connection) { commit_notices_.remove_connection(connection); }
   // These two return false if the input is malformed.
-  bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request);
+  bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request) {
+ return request_batch_.add_request(connection, rights, encoded_request); }
   bool handle_peer_frame(NodeId sender, std::string_view payload);
   // Runs the added requests now, instead of in run_requests.
   void run_request_batch() { request_batch_.run_requests(); }
@@ -114,8 +115,6 @@ class Worker {
   template <typename Message>
   bool deliver_message(NodeId sender, std::string_view payload);
   void handle_stream_reply(NodeId sender, const StreamReply& stream_reply);
-  // See CommitNotices::Sender.
-  bool send_commit_notice(ConnectionId connection, const CommitNotice& write);
 
   const ClusterConfig& config_;
   Wal& wal_;

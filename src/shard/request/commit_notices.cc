@@ -19,24 +19,8 @@ Duration CommitNotices::get_push_delay() const {
              : std::max(settings_.commit_notice_delay, fan_in_delay);
 }
 
-void CommitNotices::remove_connection(ConnectionId connection) {
-  recent_list_ = {};
-  lists_.erase(connection);
-}
-
-CommitNotices::NoticeList* CommitNotices::find_list(ConnectionId connection) {
-  if (recent_list_.first != connection) {
-    const auto item = lists_.find(connection);
-    if (item == lists_.end()) {
-      return nullptr;
-    }
-    recent_list_ = {connection, &item->second};
-  }
-  return recent_list_.second;
-}
-
 void CommitNotices::add_write(ConnectionId connection, ShardId shard, Position position) {
-  NoticeList* const list = find_list(connection);
+  NoticeList* const list = lists_.find_value(connection);
   if (list == nullptr || settings_.commit_notice_delay == Duration(0)) {
     return;
   }
@@ -47,7 +31,7 @@ void CommitNotices::add_write(ConnectionId connection, ShardId shard, Position p
       push_queue_.emplace(list->push_time, connection);
     }
   }
-  const auto write = std::ranges::lower_bound(list->writes, shard, {}, &CommitNotice::shard);
+  auto* const write = std::ranges::lower_bound(list->writes, shard, {}, &CommitNotice::shard);
   if (write != list->writes.end() && write->shard == shard) {
     write->commit = position;
   } else {
@@ -57,11 +41,16 @@ void CommitNotices::add_write(ConnectionId connection, ShardId shard, Position p
 
 void CommitNotices::send_notices(ConnectionId connection, NoticeList& list, Sender sender) {
   list.piggyback_time = clock_.get_time() + 4 * settings_.batch_window;
-  std::erase_if(list.writes, [&](const CommitNotice& write) { return sender(connection, write); });
+  const auto sent_writes = std::ranges::remove_if(
+      list.writes, [&](const CommitNotice& write) { return sender(connection, write); });
+  list.writes.erase(sent_writes.begin(), sent_writes.end());
+  if (list.writes.empty()) {
+    list.writes.shrink_to_fit();  // The next write is in the list's own cache line again.
+  }
 }
 
 void CommitNotices::send_with_reply(ConnectionId connection, Sender sender) {
-  if (NoticeList* const list = find_list(connection);
+  if (NoticeList* const list = lists_.find_value(connection);
       list != nullptr && !list->writes.empty() && clock_.get_time() >= list->piggyback_time) {
     send_notices(connection, *list, sender);
   }
@@ -72,7 +61,7 @@ void CommitNotices::send_to_idle_connections(Sender sender) {
   while (!push_queue_.empty() && push_queue_.top().first <= now) {
     const ConnectionId connection = push_queue_.top().second;
     push_queue_.pop();
-    NoticeList* const list = find_list(connection);
+    NoticeList* const list = lists_.find_value(connection);
     if (list == nullptr) {
       continue;
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "net/connection_map.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -22,8 +23,9 @@ class CommitNotices {
   CommitNotices(const Settings& settings, const Clock& clock)
       : settings_(settings), clock_(clock) {}
 
-  void add_connection(ConnectionId connection) { lists_.try_emplace(connection); }
-  void remove_connection(ConnectionId connection);
+  void add_connection(ConnectionId connection) { lists_.add_value(connection); }
+  void remove_connection(ConnectionId connection) { lists_.erase_value(connection); }
+  void prefetch_connection(ConnectionId connection) const { lists_.prefetch_value(connection); }
   // Has no effect if the connection is closed.
   void add_write(ConnectionId connection, ShardId shard, Position position);
 
@@ -34,7 +36,7 @@ class CommitNotices {
 
  private:
   struct NoticeList {
-    std::vector<CommitNotice> writes;  // Sorted by shard.
+    absl::InlinedVector<CommitNotice, 1> writes;  // Sorted by shard.
     Instant piggyback_time;            // From then on, notices accompany any reply.
     Instant push_time = Instant::max();
   };
@@ -42,13 +44,11 @@ class CommitNotices {
   using Push = std::pair<Instant, ConnectionId>;
 
   [[nodiscard]] Duration get_push_delay() const;
-  NoticeList* find_list(ConnectionId connection);
   void send_notices(ConnectionId connection, NoticeList& list, Sender sender);
 
   const Settings& settings_;
   const Clock& clock_;
-  absl::node_hash_map<ConnectionId, NoticeList> lists_;
-  std::pair<ConnectionId, NoticeList*> recent_list_{};
+  ConnectionMap<NoticeList> lists_;
   std::priority_queue<Push, std::vector<Push>, std::greater<>> push_queue_;
 };
 
