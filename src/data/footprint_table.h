@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -21,13 +22,17 @@ enum class ConflictRule : std::uint8_t { Cells, Locks };
 // them, and the records of a witness.
 // Item has `std::string_view get_operations() const`, which returns a valid encoded list.
 // A change invalidates all pointers to items and ids.
+//
+// A usual table has a few small items, and then no index: searching them costs less than the
+// index's allocations and cache misses (journal/network/request-path.md).
 template <typename Id, typename Item, ConflictRule Rule = ConflictRule::Cells>
 class FootprintTable {
  public:
   struct IndexedItem : Item {
     explicit IndexedItem(Item&& item) : Item(std::move(item)) {}
 
-    absl::InlinedVector<std::uint64_t, 3> sort_keys;  // See make_sort_key. They are distinct.
+    // See make_sort_key. They are distinct. Without an index, empty until a search needs them.
+    mutable absl::InlinedVector<std::uint64_t, 3> sort_keys;
     mutable std::uint64_t last_visit = 0;  // The last call of visit_conflicts that tested it.
   };
   using Items = std::vector<std::pair<Id, IndexedItem>>;
@@ -46,7 +51,7 @@ class FootprintTable {
   }
   [[nodiscard]] bool is_empty() const { return items_.empty(); }
 
-  void prefetch_index(PrefetchList& list) const { index_.prefetch_slots(list); }
+  void prefetch_index(PrefetchList& list) const { if (has_index_) { index_.prefetch_slots(list); } }
   // The last items, and the next one.
   void prefetch_items(PrefetchList& list) const {
     const std::size_t count = std::min<std::size_t>(items_.size(), 8);
@@ -62,18 +67,15 @@ class FootprintTable {
   // Replaces any item with this id. A caller that has decoded its operations may pass them.
   void insert_item(const Id& id, Item item, Operations operations = {}) {
     erase_item(id);
-    IndexedItem& indexed = items_.emplace_back(id, std::move(item)).second;
-    const auto index = static_cast<std::uint32_t>(items_.size() - 1);
-    index_.insert_pair(hash_id(id), index);
-    for (const Operation& operation : operations.empty() ? decode_footprint(indexed) : operations) {
-      const std::uint64_t sort_key =
-          covers_key_prefix(operation)
-              ? key_prefix_sort_key
-              : make_sort_key(hash_key(operation.key), get_access(operation),
-                              hash_field(operation));
-      if (footprints_.emplace(sort_key, index).second) {
-        indexed.sort_keys.push_back(sort_key);
-      }
+    const IndexedItem& indexed = items_.emplace_back(id, std::move(item)).second;
+    has_key_filter_ = false;
+    if (!operations.empty()) {
+      set_sort_keys(indexed, operations);
+    }
+    if (has_index_) {
+      add_to_index(static_cast<std::uint32_t>(items_.size() - 1));
+    } else if (items_.size() > max_unindexed_item_count || !is_small(indexed)) {
+      build_index();
     }
   }
 
@@ -82,29 +84,41 @@ class FootprintTable {
     if (index == items_.size()) {
       return;
     }
-    index_.erase_pair(hash_id(id), index);
-    for (const std::uint64_t sort_key : items_[index].second.sort_keys) {
-      footprints_.erase({sort_key, index});
+    has_key_filter_ = false;
+    if (has_index_) {
+      erase_from_index(index);
     }
-    if (const auto last_index = static_cast<std::uint32_t>(items_.size() - 1);
-        index != last_index) {
+    if (index != items_.size() - 1) {
       items_[index] = std::move(items_.back());
-      index_.replace_value(hash_id(items_[index].first), last_index, index);
-      for (const std::uint64_t sort_key : items_[index].second.sort_keys) {
-        footprints_.erase({sort_key, last_index});
-        footprints_.emplace(sort_key, index);
-      }
     }
     items_.pop_back();
     if (items_.capacity() > 4 * items_.size() + 32) {
       items_.shrink_to_fit();
     }
+    if (has_index_ && items_.size() <= max_unindexed_item_count / 4 &&
+        absl::c_all_of(items_, [](const auto& item) { return is_small(item.second); })) {
+      has_index_ = false;
+      index_ = {};
+      footprints_.clear();
+    }
+  }
+
+  // False only if no item conflicts with any request for the records of operations.
+  [[nodiscard]] bool may_share_record(Operations operations) const {
+    if (items_.empty()) {
+      return false;
+    }
+    prepare_search(operations);
+    return key_filter_ == UINT64_MAX || absl::c_any_of(operations, [&](const Operation& operation) {
+             return covers_key_prefix(operation) ||
+                    (key_filter_ & get_filter_bit(hash_key(operation.key))) != 0;
+           });
   }
 
   // Calls visit_item(id, item), once each, for the items that conflict with operations,
   // until it returns false.
   void visit_conflicts(Operations operations, const auto& visit_item) const {
-    if (items_.empty()) {
+    if (!may_share_record(operations)) {
       return;
     }
     ++visit_count_;
@@ -112,7 +126,7 @@ class FootprintTable {
       constexpr auto is_conflict = Rule == ConflictRule::Locks ? has_lock_conflict : has_conflict;
       return !is_conflict(operations, decode_footprint(item)) || visit_item(id, item);
     };
-    if (!footprints_.empty() && footprints_.rbegin()->first == key_prefix_sort_key &&
+    if (may_have_key_prefix() &&
         !visit_range(key_prefix_sort_key, key_prefix_sort_key, visit_candidate)) [[unlikely]] {
       return;
     }
@@ -127,8 +141,7 @@ class FootprintTable {
       }
       if (previous == nullptr || operation.key != previous->key) {
         key_hash = hash_key(operation.key);
-        const auto first = footprints_.lower_bound({make_sort_key(key_hash, RecordWrite, 0), 0});
-        has_key = first != footprints_.end() && first->first >> 32 == key_hash;
+        has_key = may_have_key(key_hash);
         finished_accesses = 0;
       }
       previous = &operation;
@@ -166,6 +179,7 @@ class FootprintTable {
   // Returns the number of items whose footprint has a cell of the record, or of one with its hash.
   [[nodiscard]] std::size_t count_items(std::string_view key) const {
     std::size_t count = 0;
+    prepare_search({});
     ++visit_count_;
     visit_range(make_sort_key(hash_key(key), RecordWrite, 0),
                 make_sort_key(hash_key(key), FieldRead, max_field_hash),
@@ -180,6 +194,10 @@ class FootprintTable {
   static constexpr Hash max_field_hash = (Hash{1} << 29) - 1;
   // No hash finds the keys with a prefix, so every request is compared with such an item.
   static constexpr std::uint64_t key_prefix_sort_key = UINT64_MAX;
+
+  static constexpr std::size_t max_unindexed_item_count = 16;
+  static constexpr std::size_t max_unindexed_operation_count = 16;  // Of an item or a search.
+  static constexpr std::size_t max_unindexed_item_bytes = 512;
 
   static Access get_access(const Operation& operation) {
     using enum OperationTraits::Footprint;
@@ -221,8 +239,99 @@ class FootprintTable {
     return static_cast<Hash>((client_hash + id.sequence) * multiplier >> 32);
   }
 
+  static std::uint64_t get_filter_bit(Hash key_hash) { return std::uint64_t{1} << key_hash % 64; }
+
+  static bool is_small(const IndexedItem& item) {
+    return item.sort_keys.empty() ? item.get_operations().size() <= max_unindexed_item_bytes
+                                  : item.sort_keys.size() <= max_unindexed_operation_count;
+  }
+
+  static void set_sort_keys(const IndexedItem& item, Operations operations) {
+    auto& keys = item.sort_keys;
+    keys.reserve(operations.size());
+    for (const Operation& operation : operations) {
+      keys.push_back(covers_key_prefix(operation)
+                         ? key_prefix_sort_key
+                         : make_sort_key(hash_key(operation.key), get_access(operation),
+                                         hash_field(operation)));
+    }
+    absl::c_sort(keys);
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  }
+  static const auto& get_sort_keys(const IndexedItem& item) {
+    if (item.sort_keys.empty()) {
+      set_sort_keys(item, decode_footprint(item));
+    }
+    return item.sort_keys;
+  }
+
+  void add_to_index(std::uint32_t index) const {
+    index_.insert_pair(hash_id(items_[index].first), index);
+    for (const std::uint64_t sort_key : get_sort_keys(items_[index].second)) {
+      footprints_.emplace(sort_key, index);
+    }
+  }
+
+  // Gives index to the last item.
+  void erase_from_index(std::uint32_t index) {
+    index_.erase_pair(hash_id(items_[index].first), index);
+    for (const std::uint64_t sort_key : items_[index].second.sort_keys) {
+      footprints_.erase({sort_key, index});
+    }
+    if (const auto last_index = static_cast<std::uint32_t>(items_.size() - 1);
+        index != last_index) {
+      index_.replace_value(hash_id(items_.back().first), last_index, index);
+      for (const std::uint64_t sort_key : items_.back().second.sort_keys) {
+        footprints_.erase({sort_key, last_index});
+        footprints_.emplace(sort_key, index);
+      }
+    }
+  }
+
+  void build_index() const {
+    has_index_ = true;
+    for (std::uint32_t index = 0; index < items_.size(); ++index) {
+      add_to_index(index);
+    }
+  }
+
+  // A follower never searches its locks, and so never decodes them.
+  void prepare_search(Operations operations) const {
+    if (!has_index_ && operations.size() > max_unindexed_operation_count) [[unlikely]] {
+      build_index();
+    }
+    if (has_index_) {
+      key_filter_ = UINT64_MAX;
+    } else if (!std::exchange(has_key_filter_, true)) {
+      key_filter_ = 0;
+      for (const auto& [id, item] : items_) {
+        for (const std::uint64_t sort_key : get_sort_keys(item)) {
+          key_filter_ |=
+              sort_key == key_prefix_sort_key ? UINT64_MAX : get_filter_bit(sort_key >> 32);
+        }
+      }
+    }
+  }
+
+  // These two follow prepare_search.
+  [[nodiscard]] bool may_have_key_prefix() const {
+    return has_index_ ? !footprints_.empty() && footprints_.rbegin()->first == key_prefix_sort_key
+                      : key_filter_ == UINT64_MAX;
+  }
+  [[nodiscard]] bool may_have_key(Hash key_hash) const {
+    if (!has_index_) {
+      return (key_filter_ & get_filter_bit(key_hash)) != 0;
+    }
+    const auto first = footprints_.lower_bound({make_sort_key(key_hash, RecordWrite, 0), 0});
+    return first != footprints_.end() && first->first >> 32 == key_hash;
+  }
+
   // Returns the number of items if none has id.
   [[nodiscard]] std::uint32_t find_index(const Id& id) const {
+    if (!has_index_) {
+      return static_cast<std::uint32_t>(std::ranges::find(items_, id, &Items::value_type::first) -
+                                        items_.begin());
+    }
     auto found_index = static_cast<std::uint32_t>(items_.size());
     index_.visit_values(hash_id(id), [&](std::uint32_t index) {
       found_index = items_[index].first == id ? index : found_index;
@@ -241,10 +350,19 @@ class FootprintTable {
   // Skips the items that were visited since visit_count_ last changed. Returns false once
   // visit_item has.
   bool visit_range(std::uint64_t first_key, std::uint64_t last_key, const auto& visit_item) const {
+    const auto visit_once = [&](const Id& id, const IndexedItem& item) {
+      return std::exchange(item.last_visit, visit_count_) == visit_count_ || visit_item(id, item);
+    };
+    if (!has_index_) {
+      const auto is_in_range = [&](std::uint64_t key) { return key >= first_key && key <= last_key; };
+      return absl::c_all_of(items_, [&](const auto& item) {
+        return absl::c_none_of(item.second.sort_keys, is_in_range) ||
+               visit_once(item.first, item.second);
+      });
+    }
     for (auto entry = footprints_.lower_bound({first_key, 0});
          entry != footprints_.end() && entry->first <= last_key; ++entry) {
-      const auto& [id, item] = items_[entry->second];
-      if (std::exchange(item.last_visit, visit_count_) != visit_count_ && !visit_item(id, item)) {
+      if (const auto& [id, item] = items_[entry->second]; !visit_once(id, item)) {
         return false;
       }
     }
@@ -252,9 +370,13 @@ class FootprintTable {
   }
 
   Items items_;
-  HashIndex index_;                                                      // By id.
-  absl::btree_set<std::pair<std::uint64_t, std::uint32_t>> footprints_;  // Sort keys and indexes.
+  mutable bool has_index_ = false;       // Otherwise index_ and footprints_ are empty.
+  mutable bool has_key_filter_ = false;  // Without an index: key_filter_ is current.
+  mutable std::uint64_t key_filter_ = 0;  // Has the get_filter_bit of each key of each item.
   mutable std::uint64_t visit_count_ = 0;
+  mutable HashIndex index_;  // By id.
+  // Sort keys and indexes.
+  mutable absl::btree_set<std::pair<std::uint64_t, std::uint32_t>> footprints_;
 };
 
 }  // namespace tandemkv

@@ -110,8 +110,9 @@ TEST(FootprintTest, TableFindsExactlyTheConflictingItems) {
   std::mt19937 random(1);
   const auto draw_request = [&] {
     Request request;
-    for (auto count = random() % 4 + 1; count > 0; --count) {
-      const std::string key = std::to_string(random() % 4);
+    const auto key_count = random() % 2 == 0 ? 4 : 200;
+    for (auto count = random() % 100 == 0 ? 100 : random() % 4 + 1; count > 0; --count) {
+      const std::string key = std::to_string(random() % key_count);
       const std::string field = std::array{"", "a", "ab", "b", "c"}[random() % 5];
       using enum OperationKind;
       const OperationKind kind = std::array{
@@ -124,7 +125,9 @@ TEST(FootprintTest, TableFindsExactlyTheConflictingItems) {
   FootprintTable<std::uint64_t, CountedItem> table;
   std::map<std::uint64_t, Request> model;
   for (int step = 0; step < 20'000; ++step) {
-    if (const std::uint64_t id = random() % 30; random() % 3 == 0) {
+    // The table grows and shrinks in turn, so that it builds and drops its index.
+    const bool is_growing = step / 200 % 2 == 0;
+    if (const std::uint64_t id = random() % 30; (random() % 10 == 0) == is_growing) {
       table.erase_item(id);
       model.erase(id);
     } else {
@@ -143,6 +146,8 @@ TEST(FootprintTest, TableFindsExactlyTheConflictingItems) {
       return true;
     });
     ASSERT_EQ(ids, expected_ids) << "step=" << step;
+    const std::uint64_t id = random() % 30;
+    ASSERT_EQ(table.find_item(id) != nullptr, model.contains(id)) << "step=" << step;
   }
 }
 
@@ -162,6 +167,7 @@ TEST(FootprintTest, LockTableFindsConflictsOfAdditionsWithoutTestingOtherAdditio
       int test_count = 0;
       FootprintTable<std::uint64_t, CountedItem, ConflictRule::Locks> table;
       table.insert_item(1, {holder, &test_count});
+      ASSERT_EQ(table.count_items("absent"), 0);  // The first search decodes the item.
       test_count = 0;
       EXPECT_EQ(table.find_conflict(request.get_operations()) != nullptr, is_conflict)
           << "kind=" << static_cast<int>(operation.kind) << " field=" << operation.field;
@@ -170,6 +176,18 @@ TEST(FootprintTest, LockTableFindsConflictsOfAdditionsWithoutTestingOtherAdditio
   }
   // Witnesses use this rule, since the order of a replay decides which addition overflows.
   EXPECT_TRUE(has_request_conflict(addition, addition));
+}
+
+TEST(FootprintTest, SmallTableDecodesNoItemBeforeASearch) {
+  struct Item {
+    [[nodiscard]] static std::string_view get_operations() { return "not a list of operations"; }
+  };
+  FootprintTable<std::uint64_t, Item> table;
+  table.insert_item(1, {});
+  table.insert_item(2, {});
+  table.erase_item(1);
+  EXPECT_EQ(table.find_item(1), nullptr);
+  EXPECT_NE(table.find_item(2), nullptr);
 }
 
 TEST(FootprintTest, TableTestsNoSharedLockAndNoLockOfAnotherField) {

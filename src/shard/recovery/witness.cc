@@ -77,7 +77,7 @@ SlowReason Witness::check_footprint(const ClientRequest& request, Operations ope
 // S1, S6. A replay follows the order of the ids, and a client allocates the id of a write that is
 // no part of a transaction when it sends that write.
 bool Witness::has_conflicting_record(const ClientRequest& request, Operations operations) const {
-  if (records_.is_empty()) {
+  if (!records_.may_share_record(operations)) {
     return false;
   }
   bool has_unordered_write = false;
