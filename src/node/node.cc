@@ -226,7 +226,7 @@ bool Node::schedule_tick() {
       worker_.is_busy()) {
     active_time_ = now;
   }
-  const Duration idle_tick_interval = (settings.failure_timeout - settings.heartbeat_interval) / 4;
+  const Duration idle_tick_interval = links_.get_idle_heartbeat_interval();
   const Duration interval = now - active_time_ < settings.failure_timeout
                                 ? settings.tick_interval
                                 : std::max(settings.tick_interval, idle_tick_interval);
@@ -240,7 +240,7 @@ void Node::run_timers(Duration lateness) {
   if (get_time() >= link_refresh_time_ + config_.settings.get_idle_interval()) {
     link_refresh_time_ = get_time();
     for (const NodeId peer : map_follower_.get_clock_peers()) {
-      links_.get_peer(peer);
+      links_.keep_clock_link(peer);
     }
     for (const Replica* replica : get_replicas()) {
       if (const RaftState& raft = replica->get_raft_state(); !raft.is_inactive()) {

@@ -62,7 +62,7 @@ const PeerState& PeerLinks::get_peer(NodeId node) {
     return own_state_;
   }
   Link& link = get_link(node);
-  link.needed_time = clock_.get_time();
+  link.shard_use_time = link.needed_time = clock_.get_time();
   return link.state;
 }
 
@@ -311,6 +311,7 @@ void PeerLinks::spread_settings() {
   // The old intervals may exceed the new timeouts.
   const Instant now = clock_.get_time();
   next_heartbeat_time_ = std::min(next_heartbeat_time_, now + settings_.heartbeat_interval);
+  next_clock_heartbeat_time_ = std::min(next_clock_heartbeat_time_, next_heartbeat_time_);
   next_drain_time_ = std::min(next_drain_time_, now + settings_.get_idle_interval());
   send_settings_notices();
   for (auto& [node, link] : links_) {
@@ -484,6 +485,14 @@ void PeerLinks::run_timers(Duration lateness) {
     next_heartbeat_time_ = now + settings_.heartbeat_interval - settings_.tick_interval / 2;
     update_batch_timing();
   }
+  // In a large cluster most links only compare clocks, and their heartbeats would be most of a
+  // lightly loaded node's packets (journal/network/request-path.md).
+  const bool is_clock_heartbeat_due = now >= next_clock_heartbeat_time_;
+  if (is_clock_heartbeat_due) {
+    next_clock_heartbeat_time_ =
+        now + std::max(settings_.heartbeat_interval, get_idle_heartbeat_interval()) -
+        settings_.tick_interval / 2;
+  }
   std::size_t alive_count = 0;
   std::size_t needed_count = 0;
   for (auto& [node, link] : links_) {
@@ -501,9 +510,11 @@ void PeerLinks::run_timers(Duration lateness) {
     if (!is_needed || is_stalled) {
       close_outbound(link);
     }
+    const bool is_clock_link =
+        link.state.is_alive && !(link.shard_use_time && is_recent(*link.shard_use_time));
     if (is_heartbeat_due && is_needed && link.state.connection == ConnectionId::None) {
       connect_link(node, link);
-    } else if (is_heartbeat_due) {
+    } else if (is_clock_link ? is_clock_heartbeat_due : is_heartbeat_due) {
       send_heartbeat(node, link);
     }
     update_liveness(node, link);

@@ -46,6 +46,12 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
 
   // Keeps the link to node open for a while.
   const PeerState& get_peer(NodeId node) override;
+  // Likewise, for a node that may share no shard with this one (X2).
+  void keep_clock_link(NodeId node) { get_link(node).needed_time = clock_.get_time(); }
+  // Between the heartbeats of an idle node, and between those of a link that no shard uses.
+  [[nodiscard]] Duration get_idle_heartbeat_interval() const {
+    return (settings_.failure_timeout - settings_.heartbeat_interval) / 4;
+  }
   void announce_epoch(Epoch epoch) override { highest_epoch_ = std::max(highest_epoch_, epoch); }
   [[nodiscard]] Epoch get_highest_epoch() const override { return highest_epoch_; }
   // Counts the times that a link came up or went down.
@@ -130,6 +136,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     Instant connect_time;
     Instant needed_time;     // By this node.
     Instant requested_time;  // By the peer.
+    std::optional<Instant> shard_use_time;  // Of the last get_peer.
     SendWindow window;
     AppendStream stream;
     FrameAssembler assembler;
@@ -178,6 +185,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   std::uint64_t change_count_ = 0;
   std::uint64_t spread_settings_version_ = 0;
   Instant next_heartbeat_time_;
+  Instant next_clock_heartbeat_time_;  // On the links that no shard uses.
   Instant request_time_;  // Of the last round of request_heartbeats.
   Instant next_drain_time_;
 };

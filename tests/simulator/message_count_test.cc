@@ -26,6 +26,28 @@ TEST_F(MessageCountTest, IdleNodesSendFewerHeartbeatsAndKeepTheirLeader) {
       "another node leads", [&] { return cluster_->find_leader(first_shard) != &leader; }, 1s);
 }
 
+TEST_F(MessageCountTest, ActiveNodeSendsTheHeartbeatsOfAnIdleOneToPeersOfNoShard) {
+  options_.spare_node_count = 1;
+  start_cluster();
+  const TestSession session = open_session();
+  const SimulatedNode& leader = wait_for_leader();
+  const auto count_heartbeats = [&](const SimulatedNode& receiver) {
+    return count_messages<Heartbeat>([&leader, &receiver](const Envelope& envelope, const auto&) {
+      return envelope.source == &leader.get_host() && envelope.destination == &receiver.get_host();
+    });
+  };
+  run_for(10s);
+  const auto follower_count = count_heartbeats(*get_followers().front());
+  const auto spare_count = count_heartbeats(*cluster_->get_nodes().back());
+  for (int step = 0; step < 100; ++step) {
+    submit_request(session, make_set(Consistency::Causal, "position", "1"));
+    run_for(100ms);
+  }
+
+  EXPECT_NEAR(*follower_count, 250, 10);
+  EXPECT_NEAR(*spare_count, 100, 10);
+}
+
 TEST_F(MessageCountTest, NewClientLooksUpOneShardPerNode) {
   options_.shard_count = 30;
   start_cluster();
