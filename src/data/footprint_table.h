@@ -51,7 +51,11 @@ class FootprintTable {
   }
   [[nodiscard]] bool is_empty() const { return items_.empty(); }
 
-  void prefetch_index(PrefetchList& list) const { if (has_index_) { index_.prefetch_slots(list); } }
+  void prefetch_index(PrefetchList& list) const {
+    if (has_index_) {
+      index_.prefetch_slots(list);
+    }
+  }
   // The last items, and the next one.
   void prefetch_items(PrefetchList& list) const {
     const std::size_t count = std::min<std::size_t>(items_.size(), 8);
@@ -354,7 +358,9 @@ class FootprintTable {
       return std::exchange(item.last_visit, visit_count_) == visit_count_ || visit_item(id, item);
     };
     if (!has_index_) {
-      const auto is_in_range = [&](std::uint64_t key) { return key >= first_key && key <= last_key; };
+      const auto is_in_range = [&](std::uint64_t key) {
+        return key >= first_key && key <= last_key;
+      };
       return absl::c_all_of(items_, [&](const auto& item) {
         return absl::c_none_of(item.second.sort_keys, is_in_range) ||
                visit_once(item.first, item.second);
@@ -370,8 +376,8 @@ class FootprintTable {
   }
 
   Items items_;
-  mutable bool has_index_ = false;       // Otherwise index_ and footprints_ are empty.
-  mutable bool has_key_filter_ = false;  // Without an index: key_filter_ is current.
+  mutable bool has_index_ = false;        // Otherwise index_ and footprints_ are empty.
+  mutable bool has_key_filter_ = false;   // Without an index: key_filter_ is current.
   mutable std::uint64_t key_filter_ = 0;  // Has the get_filter_bit of each key of each item.
   mutable std::uint64_t visit_count_ = 0;
   mutable HashIndex index_;  // By id.

@@ -134,8 +134,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     RoundTripMedian round_trip;
     Instant contact_time;
     Instant connect_time;
-    Instant needed_time;     // By this node.
-    Instant requested_time;  // By the peer.
+    Instant needed_time;                    // By this node.
+    Instant requested_time;                 // By the peer.
     std::optional<Instant> shard_use_time;  // Of the last get_peer.
     SendWindow window;
     AppendStream stream;
@@ -186,7 +186,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   std::uint64_t spread_settings_version_ = 0;
   Instant next_heartbeat_time_;
   Instant next_clock_heartbeat_time_;  // On the links that no shard uses.
-  Instant request_time_;  // Of the last round of request_heartbeats.
+  Instant request_time_;               // Of the last round of request_heartbeats.
   Instant next_drain_time_;
 };
 

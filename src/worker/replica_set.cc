@@ -107,6 +107,7 @@ void ReplicaSet::start_timers() {
     return;
   }
   ++tick_count_;
+  timer_slice_time_ = environment_.clock.get_time();
   for (std::size_t index = replicas_.size(); index-- > 0;) {
     if (!replicas_[index]->take_follower_progress() ||
         (index + tick_count_) % ticks_per_follower_tick == 0) {
@@ -115,9 +116,19 @@ void ReplicaSet::start_timers() {
   }
 }
 
+// A replica takes up to 10 us. Slices grow with the iterations, so that the timers of all replicas
+// have run after about half a tick however busy the loop is.
 bool ReplicaSet::run_timers() {
-  constexpr std::size_t replicas_per_call = 40;
-  for (std::size_t count = 0; count < replicas_per_call && !due_replicas_.empty(); ++count) {
+  constexpr std::size_t min_slice_replica_count = 8;
+  if (due_replicas_.empty()) {
+    return false;
+  }
+  const Instant now = environment_.clock.get_time();
+  const auto elapsed_share = static_cast<std::size_t>(
+      2 * std::ssize(replicas_) * (now - std::exchange(timer_slice_time_, now)) /
+      environment_.settings.tick_interval);
+  for (std::size_t count = std::max(min_slice_replica_count, elapsed_share);
+       count > 0 && !due_replicas_.empty(); --count) {
     Replica& replica = *due_replicas_.back();
     due_replicas_.pop_back();
     for (int depth = 0; depth <= Replica::max_prefetch_depth; ++depth) {

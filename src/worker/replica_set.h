@@ -73,6 +73,7 @@ class ReplicaSet {
   bool has_follower_progress_ = false;  // In this round of the eviction cursor.
   bool are_leaders_spared_ = false;
   std::uint64_t tick_count_ = 0;
+  Instant timer_slice_time_;
   std::vector<Replica*> due_replicas_;  // Their timers have yet to run, the last one's first.
 };
 

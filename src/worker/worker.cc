@@ -276,7 +276,8 @@ void Worker::start_tick() {
   scrub_coordinator_.run_timers();
   readability_checker_.run_timers();
   balancer_.run_timers();
-  commit_notices_.send_to_idle_connections(std::bind_front(&ReplicaSet::send_commit_notice, &replicas_));
+  commit_notices_.send_to_idle_connections(
+      std::bind_front(&ReplicaSet::send_commit_notice, &replicas_));
 }
 
 Instant Worker::run_replicas() {

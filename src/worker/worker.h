@@ -57,7 +57,8 @@ class Worker {
   void remove_connection(ConnectionId connection) { commit_notices_.remove_connection(connection); }
   // These two return false if the input is malformed.
   bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request) {
- return request_batch_.add_request(connection, rights, encoded_request); }
+    return request_batch_.add_request(connection, rights, encoded_request);
+  }
   bool handle_peer_frame(NodeId sender, std::string_view payload);
   // Runs the added requests now, instead of in run_requests.
   void run_request_batch() { request_batch_.run_requests(); }

@@ -38,7 +38,7 @@ TEST_F(MessageCountTest, ActiveNodeSendsTheHeartbeatsOfAnIdleOneToPeersOfNoShard
   };
   run_for(10s);
   const auto follower_count = count_heartbeats(*get_followers().front());
-  const auto spare_count = count_heartbeats(*cluster_->get_nodes().back());
+  const auto spare_count = count_heartbeats(cluster_->get_nodes().back());
   for (int step = 0; step < 100; ++step) {
     submit_request(session, make_set(Consistency::Causal, "position", "1"));
     run_for(100ms);

@@ -37,7 +37,7 @@ class CommitNotices {
  private:
   struct NoticeList {
     absl::InlinedVector<CommitNotice, 1> writes;  // Sorted by shard.
-    Instant piggyback_time;            // From then on, notices accompany any reply.
+    Instant piggyback_time;                       // From then on, notices accompany any reply.
     Instant push_time = Instant::max();
   };
 

@@ -171,7 +171,8 @@ std::string_view Executor::encode_detail(const auto& detail) {
 // The reads are for a lock without them, which a leader of release 0.3.0 or earlier has granted.
 const TransactionId* Executor::find_blocking_lock(Operations operations) const {
   const LockTable& locks = latest_.get_locks();
-  return locks.may_share_record(operations) ? locks.find_conflict(make_lock_footprint(operations)) : nullptr;
+  return locks.may_share_record(operations) ? locks.find_conflict(make_lock_footprint(operations))
+                                            : nullptr;
 }
 
 std::optional<Evaluation> Executor::find_transaction_conflict(const ClientRequest& request,
