@@ -58,6 +58,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 ## Network and load
 
 - [lean-leader](network/lean-leader.md): The client table, the record layout, prefetching and compiler options
+- [request-path](network/request-path.md): The cost of a single request, huge pages, a profile-guided build, and packets between nodes
 - [batching-rule](network/batching-rule.md): One batching rule by the round trip, aligned windows, small nodes, and the client under overload
 - [pacing](network/pacing.md): Spacing iterations and WAL writes, and detecting closed loops
 - [pair-replication](network/pair-replication.md): One reply for the Appends of all shards on a link

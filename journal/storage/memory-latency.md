@@ -52,7 +52,7 @@ The hypervisor takes back freed guest pages, so fresh memory can cost 3 ms per M
 cache grows by 45 MB/s would lose an eighth of its loop to that, in stalls of up to 6 ms per huge
 page. A thread now touches regions ahead of the cache's growth and hands them to mimalloc, which
 never returns them. The cost stays in the process (about 0.1 core while the cache grows) but leaves
-the loop, whose profile no longer lists page clearing. A node below 64 MiB reserves nothing.
+the loop, whose profile no longer lists page clearing. A node below 8 MiB reserves nothing ([request-path](../network/request-path.md)).
 
 The changes were made while other work loaded the machine, so apart from the figures above they were
 judged by profile shares, not timed one by one. docs/performance.md has their joint gain.

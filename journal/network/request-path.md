@@ -1,0 +1,66 @@
+# The cost of a single request in the event loop
+
+## Problem
+
+With 2,000 clients, a request arrives alone, and an operation took 15 to 20 µs of user time in the loops of five nodes, beside about 30 in the kernel.
+With 200 nodes, an operation took 23% more CPU time than in 0.2.0. On 100 separate machines, packets were the limit, and most were between nodes.
+
+## Method
+
+Twelve cores of a shared AMD EPYC VM, whose other cores were compiling. It has no hardware counters, so cache misses are inferred from samples on loads.
+Absolute times varied by a third between runs, so the builds ran **in one cluster at once**: each node had one build, the assignment rotated between runs of 6 s, and
+a ratio is the build's factor in a least-squares fit of run, node and build to `perf` samples at 10 kHz. The residuals are about 1.5%. The shape is the dense one,
+at 65,000 or 80,000 operations/s on tmpfs with 250 µs per WAL write, and without polling. The harness is not in the repository.
+
+| µs of user time per operation at the start, one profile | Dense, 80,000/s | Reference, 250,000/s |
+|---|---|---|
+| All | 16.1 | 11.3 |
+| Finding a connection's state, and its commit notices | 2.6 | 0.1 |
+| Decoding and validating requests | 0.6 | 0.5 |
+| Prefetches for requests | 1.4 | 0.8 |
+| Leaders; witnesses | 2.6; 0.7 | 2.4; 0.7 |
+| Followers: receiving; applying | 0.6; 1.6 | 1.0; 1.4 |
+| Leaders: replies of followers, and applying | 0.9 | 1.3 |
+| Flushes; ticks; checkpoints | 0.3; 0.3; 0.4 | 0.4; 0.4; 0.5 |
+
+## Changes
+
+| Change, alone | User time | Loop time |
+|---|---|---|
+| Huge pages for the first heap segments | 0.96 | 0.99 |
+| The state of connections in arrays by slot (`ConnectionMap`); by division, from 0.90 and 0.96 with the row above | 0.93 | 0.97 |
+| Small tables of locks and witness records without an index (with the shorter timer slices) | 0.96 | 0.99 |
+
+- **Huge pages.** The heap reserve began at 64 MiB of data, so the replicas and connections, which every request uses, stayed in pages of 4 KiB. The reserve now begins at 8 MiB,
+  and first collapses the loop's segments. mimalloc's `large_os_pages` had 0.95, but gives huge pages to every thread of every node, and took 30 MiB more than the start.
+  [An earlier trial](lean-leader.md#not-chosen) of it gained nothing, with ten clients and batches.
+- **Connections.** Two node-based hash maps cost three dependent misses each, and a commit notice a fourth. Each is now one cache line, and that of the notices is prefetched.
+- **Footprints.** A B-tree allocates and frees its root whenever a table passes through empty, which a table of three records does all the time. Up to 16 small items are now searched
+  linearly, behind a filter of 64 bits. A follower never searches its locks, so it no longer decodes them.
+- **The tick** runs 8 replicas per iteration instead of 40, and more when iterations are long. A prototype with 6 had cut the reference shape's causal p99 at 260,000/s from
+  0.70 to 1.22 ms to 0.57 to 0.73, without a gain in capacity. A fixed 8 would need half a second for 400 replicas under overload.
+
+## Packets between nodes
+
+40 nodes and 80 shards on one machine, with 100 clients and an MTU of 1,500. A node has 4 links to the peers of its shards, and 18.6 that only compare clocks.
+The counts are from `ss`, per node and second.
+
+| `peak.toml`, 250 operations/s per node; two runs | Clock links: data; ACKs | Shard links: data; ACKs | Packets per operation | µs per operation |
+|---|---|---|---|---|
+| Before | 435; 434 | 858; 826 | 14.8 | 564; 501 |
+| Clock links have the heartbeats of an idle node | 174; 173 | 860; 829 | 12.8 | 491; 452 |
+
+The second row's CPU time also has the change of the footprints, which is below 1 µs. An idle node already sends only every 100 ms, so no timeout changes, and an older peer needs nothing new.
+A longer interval would shorten the pause that takes most of a node's links down, and with it its leaderships (H3).
+
+## Long iterations
+
+In a trace of the dense shape at 70,000/s, iterations above 400 µs that followed a short one took 7% of the time. Nearly all their extra samples were in the kernel's timers for the
+clients' delayed ACKs, which loopback runs on the server's core. The longest ones had few samples, so the host had taken the core. No user function was overrepresented.
+
+## Not built
+
+- **Slices of a link's input.** A leader's batch is 7 to 10 KB in both shapes, and clients are already read between links.
+- **Delayed ACKs on the receiving side of a one-way link.** With no data in return, a sender whose congestion window is 4 packets could wait 40 ms for them.
+- **Heartbeats at the same instants on all nodes**, which would share a wake-up. Nodes on one machine would all be busy at once.
+- **Fewer reads of the clock.** All of them take 0.15 µs per operation.
