@@ -5,12 +5,14 @@
 #include <CLI/CLI.hpp>
 
 #include "simulator/contention_load.h"
+#include "simulator/environment/instrumentation_registry.h"
 
 int main(int argument_count, char** argument_values) try {
   using namespace tandemkv::simulator;
   using namespace std::chrono_literals;
   ClusterOptions cluster_options{.shard_count = 16};
   ContentionOptions options;
+  std::vector<std::string> mutations;
   CLI::App app("Measures transactions on shared records, on 5 replicas in simulated time.");
   app.option_defaults()->always_capture_default();
   app.add_option("--workload", options.workload)
@@ -24,7 +26,14 @@ int main(int argument_count, char** argument_values) try {
   app.add_option("--duration-ms", options.duration_ms)->check(CLI::Range(1, 600'000));
   app.add_option("--keys", options.uses_keys, "Whether requests have idempotency keys");
   app.add_option("--seed", cluster_options.seed);
+  app.add_option("--mutation", mutations, "Break these protocol rules on purpose");
   CLI11_PARSE(app, argument_count, argument_values);
+  for (const std::string& mutation : mutations) {
+    if (const tandemkv::Status status = enable_mutation(mutation); !status.is_ok()) {
+      fmt::print(stderr, "{}\n", status.message);
+      return 2;
+    }
+  }
   SimulatedCluster cluster(cluster_options);
   cluster.check_convergence(20s);
   cluster.run_for(15s);  // Until every shard has its preferred leader.

@@ -338,6 +338,11 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
     case ReplyKind::OutdatedSettings:
       handle_refusal(call, reply);
       break;
+    case ReplyKind::Dequeued:
+      if (call.request.is_leading_prepare()) {
+        call.callback({.reply = reply, .is_final = false});
+      }
+      break;
     case ReplyKind::Fenced:
       // The router takes the commit index from this reply before the timer runs. A write that was
       // reported as indeterminate has become a cancellation, so it never passes a fence (R10).

@@ -20,7 +20,8 @@ struct CallResult {
   // Of kind TimedOut unless the leader has sent a result or a final verdict. Its views are valid
   // during the callback.
   ClientReply reply{.kind = ReplyKind::TimedOut};
-  // False if status is Indeterminate and a second result will follow the cancellation (R5).
+  // False if status is Indeterminate and a second result will follow the cancellation (R5), and
+  // for the reply Dequeued (T12).
   bool is_final = true;
 };
 

@@ -12,7 +12,6 @@ namespace {
 // Decisions and discards only save time: after this timeout, T4 has the same effect.
 constexpr Duration cleanup_timeout = std::chrono::seconds(2);
 constexpr Duration discard_batch_window = std::chrono::milliseconds(20);
-constexpr Duration min_lease_duration = std::chrono::milliseconds(500);
 constexpr std::size_t max_discard_batch_size = 1024;
 
 }  // namespace
@@ -57,8 +56,9 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
     const RequestPlan& plan = transaction->plan;
     const AttemptPlan& order = transaction->order =
         planner_.plan_attempt(plan, transaction->history);
-    CHECK_INVARIANT(!order.has_decider || !transaction->dependency.is_set(),
-                    "the dependency on shard={} needs a barrier", transaction->dependency_shard);
+    CHECK_INVARIANT(
+        (!order.has_decider && order.queued_count == 0) || !transaction->dependency.is_set(),
+        "the dependency on shard={} needs a barrier", transaction->dependency_shard);
     for (std::size_t count = 0; count < (order.has_decider ? 1 : plan.parts.size()); ++count) {
       const std::size_t index = order.part_indexes[plan.parts.size() - 1 - count];
       const ShardId shard = plan.parts[index].shard;
@@ -68,50 +68,10 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
     transaction->deferral_timer.callback = [this, attempt = transaction.get()] {
       defer_cancellation(*attempt);
     };
-    if (order.uses_leases) {
-      const auto lease_id = static_cast<std::int64_t>(context_.random() | 1);
-      transaction->leases =
-          plan_leases(plan, transaction->listed_parts.front().decider, lease_id,
-                      std::max(min_lease_duration, transaction->history.cancellation_deferral));
-      transaction->lease_id = transaction->leases.empty() ? 0 : lease_id;
-    }
-    acquire_leases(transaction, 0);
-    return;
+    transaction->start_time = context_.get_time();
+    defer_cancellation(*transaction);
   }
   advance_attempt(transaction);
-}
-
-// The attempt is right without its leases, so it ignores their errors.
-void TransactionCoordinator::acquire_leases(const TransactionPointer& transaction,
-                                            std::size_t lease_index) {
-  if (lease_index < transaction->leases.size() && !context_.is_closed) {
-    const ShardLease& lease = transaction->leases[lease_index];
-    caller_.start_call({.kind = RequestKind::StrongRead,
-                        .shard = lease.shard,
-                        .operations = lease.acquire_operations},
-                       transaction->deadline,
-                       [this, transaction, lease_index](const CallResult& /*result*/) {
-                         acquire_leases(transaction, lease_index + 1);
-                       });
-    return;
-  }
-  transaction->start_time = context_.get_time();
-  if (lease_index > 0 && transaction->start_time >= transaction->deadline) {
-    transaction->reply.status = {ErrorCode::Conflict, "another transaction holds a lock"};
-    transaction->votes.add_vote({transaction->reply.status}, {});
-  }
-  defer_cancellation(*transaction);
-  advance_attempt(transaction);
-}
-
-void TransactionCoordinator::release_leases(const TransactionPointer& transaction) {
-  for (const ShardLease& lease : transaction->leases) {
-    caller_.start_call({.kind = RequestKind::StrongRead,
-                        .shard = lease.shard,
-                        .operations = lease.release_operations},
-                       context_.get_time() + cleanup_timeout,
-                       [transaction](const CallResult& /*result*/) {});
-  }
 }
 
 // T10. A repeated attempt has a decider, whose part is the only one that T4 cancels.
@@ -143,7 +103,7 @@ void TransactionCoordinator::advance_attempt(const TransactionPointer& transacti
   const AttemptPlan& order = transaction->order;
   const std::size_t part_count = transaction->parts.size();
   const std::size_t prepare_count = part_count - (order.has_decider ? 1 : 0);
-  std::size_t& sent_count = transaction->sent_count;
+  const std::size_t sent_count = transaction->sent_count;
   Reply& reply = transaction->reply;
   if (sent_count < part_count && reply.is_ok()) {
     if (context_.is_closed) {
@@ -152,13 +112,22 @@ void TransactionCoordinator::advance_attempt(const TransactionPointer& transacti
       reply.status = transaction->votes.enforce_size_limit(transaction->plan);
     }
   }
-  if (sent_count == part_count || !reply.is_ok() || transaction->has_vote(Vote::No)) {
+  if (sent_count == part_count || !reply.is_ok() || transaction->has_vote(Vote::No) ||
+      transaction->has_vote(Vote::Cancelling)) {
     decide_attempt(transaction);
     return;
   }
+  send_next_parts(transaction);
+}
+
+void TransactionCoordinator::send_next_parts(const TransactionPointer& transaction) {
+  const AttemptPlan& order = transaction->order;
+  const std::size_t prepare_count = transaction->parts.size() - (order.has_decider ? 1 : 0);
+  std::size_t& sent_count = transaction->sent_count;
+  const bool is_alone = sent_count == 0 && order.queued_count > 0;
   do {
     send_part(transaction, sent_count++);
-  } while (sent_count > order.queued_count && sent_count < prepare_count);
+  } while (!is_alone && sent_count < prepare_count);
 }
 
 void TransactionCoordinator::send_part(const TransactionPointer& transaction,
@@ -173,7 +142,7 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
                         .is_read_only = !plan.has_mutation,
                         .settings_version_bound = plan.settings_version_bound,
                         .collects_outcomes = transaction->prepares_key() && index == 0,
-                        .lease_id = transaction->lease_id};
+                        .start_time_us = transaction->history.start_time_us};
   const CallOptions options{.uses_witnesses = order.uses_witnesses};
   if (part.shard == transaction->dependency_shard) {
     request.dependency = transaction->dependency;
@@ -184,17 +153,19 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
       request.participants.push_back(plan.parts[participant].shard);
     }
     request.waits_for_lock = order.is_decider_queued;
-    request.max_lock_wait_ms = order.max_decider_wait_ms;
   } else {
     request.kind = RequestKind::Prepare;
     request.transactions = transaction->listed_parts;
     request.waits_for_lock = position < order.queued_count;
   }
+  request.max_lock_wait_ms = request.waits_for_lock && position > 0 ? order.max_lock_wait_ms : 0;
   if (transaction->prepares_key() && index != 0 && transaction->is_decisive(index)) {
     COVER_BRANCH("I5_outcome_shared");
-    // The part fails with larger votes, which might not fit in its frame.
+    // The part fails with larger votes, which might not fit in its frame. Each parallel prepare
+    // shares only its own.
+    const std::string_view votes = order.has_decider ? transaction->votes.get_successes() : "";
     request.part_outcomes = transaction->parts[index].part_outcomes =
-        std::string(transaction->votes.get_successes().substr(0, max_shared_outcome_bytes)) +
+        std::string(votes.substr(0, max_shared_outcome_bytes)) +
         encode_to_string(part.operation_indexes);
   } else if (plan.has_idempotency_key && !transaction->prepares_key() && index == 0) {
     request.operations = transaction->key_operations =
@@ -214,6 +185,12 @@ void TransactionCoordinator::handle_vote(const TransactionPointer& transaction,
   Part& part = transaction->parts[part_index];
   if (transaction->is_decided || part.vote == Vote::No) {
     return;  // The answer to a cancellation, which the decision does not need.
+  }
+  if (result.reply.kind == ReplyKind::Dequeued) {
+    if (transaction->sent_count < transaction->parts.size() && !context_.is_closed) {
+      send_next_parts(transaction);
+    }
+    return;
   }
   const bool is_decider = transaction->is_decider(part_index);
   if (result.status.is_ok() && result.reply.outcome == ErrorCode::Ok) {
@@ -256,8 +233,6 @@ void TransactionCoordinator::record_contention(Transaction& transaction, std::si
              (result.status.code == ErrorCode::Conflict &&
               result.reply.kind == ReplyKind::TimedOut)) {
     planner_.record_conflict(part);
-    transaction.history.may_have_deadlocked |=
-        transaction.is_decider(part_index) && transaction.order.queued_count > 0;
   } else if (result.reply.is_contended && transaction.is_decider(part_index)) {
     planner_.record_contention(part);
   } else if (result.reply.is_contended && transaction.order.is_queued(part_index)) {
@@ -330,7 +305,6 @@ void TransactionCoordinator::decide_attempt(const TransactionPointer& transactio
   }
   transaction->is_decided = true;
   transaction->reservation.reset();
-  release_leases(transaction);
   if (!transaction->order.has_decider) {
     transaction->reply.used_fast_path =
         transaction->plan.has_mutation && transaction->fast_count == transaction->parts.size();
@@ -404,11 +378,8 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
     return;
   }
   COVER_BRANCH("T8_failure_confirmed");
-  const auto confirmation = std::make_shared<NestedRequest>(NestedRequest{
-      .plan = std::move(*plan),
-      .history = {.conflict_count = transaction->history.conflict_count,
-                  .is_confirmation = true,
-                  .cancellation_deferral = transaction->history.cancellation_deferral}});
+  const auto confirmation = std::make_shared<NestedRequest>(
+      NestedRequest{.plan = std::move(*plan), .history = transaction->history});
   confirmation->reply.results.resize(confirmation->plan.operation_count);
   const auto attempt = std::make_shared<Transaction>(Transaction{
       {confirmation->plan, confirmation->reply, confirmation->history, transaction->deadline},
@@ -508,6 +479,7 @@ void TransactionCoordinator::store_failure(const TransactionPointer& transaction
   const auto claim = std::make_shared<NestedRequest>(NestedRequest{
       .plan = plan_failure_claim(transaction->plan, transaction->votes.get_failures()),
       .history = {.conflict_count = transaction->history.conflict_count,
+                  .start_time_us = transaction->history.start_time_us,
                   .cancellation_deferral = transaction->history.cancellation_deferral}});
   claim->reply.results.resize(claim->plan.operation_count);
   start_transaction({claim->plan, claim->reply, claim->history, transaction->deadline},
@@ -600,25 +572,9 @@ void TransactionCoordinator::send_decision(const TransactionPointer& transaction
            .shard = transaction->plan.parts[index].shard,
            .transactions = {transaction->listed_parts.front()},
            .part_outcomes = is_commit && index == 0 ? transaction->votes.get_successes() : ""},
-          context_.get_time() + cleanup_timeout,
-          is_commit ? callback : make_abort_callback(*transaction, index));
+          context_.get_time() + cleanup_timeout, callback);
     }
   }
-}
-
-// T7. If a named decider has timed out while this part's lock blocked another transaction, they may
-// have deadlocked. The part then queues in the next attempts, which restores the order of shards.
-CallCallback TransactionCoordinator::make_abort_callback(const Transaction& transaction,
-                                                         std::size_t part_index) {
-  if (!transaction.plan.named_decider || transaction.order.max_decider_wait_ms == 0) {
-    return nullptr;
-  }
-  return
-      [this, hashes = transaction.plan.parts[part_index].record_hashes](const CallResult& result) {
-        if (result.reply.is_contended) {
-          planner_.record_conflict({.record_hashes = hashes});
-        }
-      };
 }
 
 void TransactionCoordinator::queue_discard(const TransactionId& id) {

@@ -7,7 +7,6 @@
 #include <optional>
 #include <vector>
 
-#include "client/attempt_leases.h"
 #include "client/failure_confirmation.h"
 #include "client/shard_caller.h"
 #include "client/transaction_planner.h"
@@ -71,10 +70,8 @@ class TransactionCoordinator {
   struct Transaction : TransactionAttempt {
     CallCallback callback;
     AttemptPlan order;
-    Instant start_time;          // When its first part was sent.
-    QueuedTimer deferral_timer;  // T10: for the next renewal.
-    std::int64_t lease_id = 0;   // 0 if leases is empty.
-    std::vector<ShardLease> leases;
+    Instant start_time;                  // When its first part was sent.
+    QueuedTimer deferral_timer;          // T10: for the next renewal.
     absl::InlinedVector<Part, 4> parts;  // As in plan.
     // The parts that keep their results (T4): the decider's, or all. The first is the transaction's
     // id.
@@ -114,11 +111,9 @@ class TransactionCoordinator {
 
   void await_leaders(const TransactionPointer& transaction);
   void begin_attempt(const TransactionPointer& transaction);
-  // Then sends the first parts.
-  void acquire_leases(const TransactionPointer& transaction, std::size_t lease_index);
-  void release_leases(const TransactionPointer& transaction);
   void defer_cancellation(Transaction& transaction);
   void advance_attempt(const TransactionPointer& transaction);
+  void send_next_parts(const TransactionPointer& transaction);
   void send_part(const TransactionPointer& transaction, std::size_t position);
   void handle_vote(const TransactionPointer& transaction, std::size_t part_index,
                    const CallResult& result);
@@ -145,7 +140,6 @@ class TransactionCoordinator {
   static void report_stored_outcome(Transaction& transaction);
 
   void send_decision(const TransactionPointer& transaction, RequestKind decision);
-  CallCallback make_abort_callback(const Transaction& transaction, std::size_t part_index);
   void queue_discard(const TransactionId& id);
   void send_discards();
 

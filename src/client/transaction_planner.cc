@@ -11,14 +11,10 @@ using std::chrono::milliseconds;
 constexpr Duration contention_duration = milliseconds(1500);
 constexpr std::size_t max_contended_record_count = 16384;
 constexpr std::uint32_t max_score = 64;
-// A part with this many times the score of another is the decider despite the order of their
-// shards.
+// A part with this many times the score of all others is the only hot one.
 constexpr std::uint32_t dominant_score_ratio = 4;
-// A wait that can deadlock delays the holder of the lock, and so all of its waiters. Therefore only
-// one retry in this many waits. The wait doubles each time, so that it outlasts slow holders.
-constexpr std::uint32_t retries_per_wait = 4;
-constexpr Duration initial_decider_wait = milliseconds(10);
-constexpr Duration max_decider_wait = milliseconds(max_leader_wait_ms / 2);
+constexpr std::int64_t max_time_lead_us = 1'000'000;
+constexpr Duration max_lock_wait = milliseconds(max_leader_wait_ms / 2);
 
 }  // namespace
 
@@ -74,60 +70,58 @@ bool TransactionPlanner::can_list_parts(const RequestPlan& plan,
          });
 }
 
-// T6: a parallel write commits with its votes, so it could not be refused for their memory.
-bool TransactionPlanner::is_parallel(const RequestPlan& plan, const AttemptHistory& history) const {
+// T6: a parallel write commits with its votes, so it could not be refused for their memory. A
+// deferral (T10) protects only a decider's part.
+bool TransactionPlanner::can_omit_decider(const RequestPlan& plan,
+                                          const AttemptHistory& history) const {
   return plan.parts.size() > 1 && !plan.named_decider &&
-         !(plan.reserves_results && plan.has_mutation) && history.conflict_count == 0 &&
-         can_list_parts(plan, history) &&
+         !(plan.reserves_results && plan.has_mutation) &&
+         history.cancellation_deferral == Duration::zero() && can_list_parts(plan, history);
+}
+
+bool TransactionPlanner::is_parallel(const RequestPlan& plan, const AttemptHistory& history) const {
+  return history.conflict_count == 0 && can_omit_decider(plan, history) &&
          std::ranges::none_of(plan.parts,
                               [&](const RequestPart& part) { return get_score(part) > 0; });
 }
 
-const RequestPart& TransactionPlanner::choose_decider(const RequestPlan& plan,
+const RequestPart* TransactionPlanner::choose_decider(const RequestPlan& plan,
                                                       const AttemptHistory& history) const {
+  if (is_parallel(plan, history)) {
+    return nullptr;
+  }
   if (plan.has_idempotency_key && !can_list_parts(plan, history)) {
-    return plan.parts.front();  // I2.
+    return &plan.parts.front();  // I2.
   }
-  if (plan.named_decider && !history.may_have_deadlocked) {
-    return *std::ranges::find(plan.parts, *plan.named_decider, &RequestPart::shard);
-  }
-  // T7: a short wait has failed too. That of the highest shard cannot deadlock.
-  if (history.conflict_count > retries_per_wait) {
-    return *std::ranges::max_element(plan.parts, {}, [](const RequestPart& item) {
-      return std::pair(!item.record_hashes.empty(), item.shard);
-    });
+  if (plan.named_decider) {
+    return &*std::ranges::find(plan.parts, *plan.named_decider, &RequestPart::shard);
   }
   std::uint32_t min_score = 1;
-  if (!history.may_have_deadlocked) {
-    for (const RequestPart& part : plan.parts) {
-      min_score = std::max(min_score, get_score(part) / dominant_score_ratio + 1);
-    }
-  }
-  const RequestPart* decider = nullptr;
   for (const RequestPart& part : plan.parts) {
-    if (get_score(part) >= min_score && (decider == nullptr || part.shard > decider->shard)) {
+    min_score = std::max(min_score, get_score(part) / dominant_score_ratio + 1);
+  }
+  const RequestPart* decider = &plan.parts.front();
+  std::size_t hot_count = 0;
+  for (const RequestPart& part : plan.parts) {
+    if (get_score(part) >= min_score && (hot_count++ == 0 || part.shard > decider->shard)) {
       decider = &part;
     }
   }
-  return decider != nullptr ? *decider : plan.parts.front();
+  // T12: a second hot record must be locked anyway, and a decider would more than double that time.
+  return hot_count > 1 && history.start_time_us != 0 && can_omit_decider(plan, history) ? nullptr
+                                                                                        : decider;
 }
 
-// T7, I2, T8: no other part can become the decider.
-bool TransactionPlanner::needs_leases(const RequestPlan& plan,
-                                      const AttemptHistory& history) const {
-  const bool is_starved = history.is_confirmation
-                              ? history.conflict_count > 0
-                              : retries_per_wait < history.conflict_count &&
-                                    plan.has_idempotency_key && !can_list_parts(plan, history);
-  return is_starved && std::ranges::all_of(plan.parts, [&](const RequestPart& part) {
-           return router_.get_route(part.shard).has_ready_leader();
-         });
-}
-
-AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan,
-                                             const AttemptHistory& history) {
-  const RequestPart* const decider =
-      is_parallel(plan, history) ? nullptr : &choose_decider(plan, history);
+AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan, AttemptHistory& history) {
+  // Without a start time, a part that is not queued fails at its first conflict.
+  if (history.start_time_us == 0 && plan.retries_conflicts && context_.has_cluster_version(4)) {
+    const std::int64_t time_us = router_.get_cluster_time().value_or(Duration()).count();
+    // Equal times would make both transactions yield. A corrected clock must still take effect.
+    const bool is_repeated =
+        time_us <= last_start_time_us_ && last_start_time_us_ - time_us < max_time_lead_us;
+    history.start_time_us = last_start_time_us_ = is_repeated ? last_start_time_us_ + 1 : time_us;
+  }
+  const RequestPart* const decider = choose_decider(plan, history);
   const auto is_queued = [&](const RequestPart& part) {
     return plan.retries_conflicts && get_score(part) > 0;
   };
@@ -139,29 +133,21 @@ AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan,
                      index);
     }
   }
+  // All clients must lead with the same record, or each would hold what the other queues for.
   std::ranges::sort(std::span(indexes).first(attempt.queued_count), {},
                     [&](std::size_t index) { return plan.parts[index].shard; });
-  if (decider == nullptr) {
-    return attempt;
-  }
-  indexes.push_back(static_cast<std::size_t>(decider - plan.parts.data()));
-  attempt.has_decider = true;
-  attempt.is_decider_queued = is_queued(*decider);
-  // At such a rate, the cost of witnesses matters more than the round trip that they save.
-  attempt.uses_witnesses = get_score(*decider) < max_score;
-  if (attempt.is_decider_queued && std::ranges::any_of(plan.parts, [&](const RequestPart& part) {
-        return part.shard > decider->shard && !part.record_hashes.empty();
-      })) {
-    attempt.uses_leases = needs_leases(plan, history);
-    // G4: only the leader knows the leases.
-    attempt.uses_witnesses = attempt.uses_witnesses && !attempt.uses_leases;
-    const std::uint32_t wait_number = history.conflict_count / retries_per_wait;
-    attempt.is_decider_queued = wait_number > 0 && history.conflict_count % retries_per_wait == 0;
-    if (attempt.is_decider_queued) {
-      attempt.max_decider_wait_ms = static_cast<std::uint32_t>(
-          context_.draw_backoff(initial_decider_wait, wait_number - 1, max_decider_wait) /
-          milliseconds(1));
-    }
+  // The wait doubles with each retry, so that it outlasts slow holders.
+  attempt.max_lock_wait_ms = static_cast<std::uint32_t>(
+      std::min<Duration>(
+          milliseconds(initial_lock_wait_ms) * (1 << std::min(history.conflict_count, 16U)),
+          max_lock_wait) /
+      milliseconds(1));
+  if (decider != nullptr) {
+    indexes.push_back(static_cast<std::size_t>(decider - plan.parts.data()));
+    attempt.has_decider = true;
+    attempt.is_decider_queued = is_queued(*decider);
+    // At such a rate, the cost of witnesses matters more than the round trip that they save.
+    attempt.uses_witnesses = get_score(*decider) < max_score;
   }
   return attempt;
 }

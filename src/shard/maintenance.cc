@@ -26,51 +26,6 @@ Duration get_closed_client_retention(const Settings& settings, std::size_t used_
                                               std::clamp((15 - 16 * usage) / 3, 0.0, 1.0));
 }
 
-// As ClientCore::send_control_request, with an epoch of at least request.epoch.
-void send_control_request(const ShardEnvironment& environment, ClientRequest request,
-                          std::function<void(const ClientReply&)> callback) {
-  environment.client.raise_epoch(request.epoch);
-  environment.client.send_control_request(std::move(request), 2 * environment.settings.lock_timeout,
-                                          std::move(callback));
-}
-
-// T4: the answers to one round of cancellations for a lock.
-struct LockResolution {
-  const ShardEnvironment& environment;
-  ShardId shard;
-  TransactionId transaction;
-  bool collects_outcomes = false;
-  std::size_t part_count = 0;
-  std::size_t answer_count = 0;  // Timeouts included.
-  std::size_t success_count = 0;
-  std::string part_outcomes;
-
-  void handle_answer(const ClientReply& reply) {
-    ++answer_count;
-    if (reply.kind < ReplyKind::Committed || reply.kind > ReplyKind::Expired) {
-      return;
-    }
-    if (reply.kind != ReplyKind::Committed || reply.outcome != ErrorCode::Ok) {
-      send_decision(RequestKind::AbortTransaction, {});
-      return;
-    }
-    part_outcomes += collects_outcomes ? reply.result : "";
-    if (++success_count == part_count) {
-      COVER_BRANCH("T4_lock_committed");
-      send_decision(RequestKind::CommitTransaction, part_outcomes);
-    }
-  }
-
-  // The decision travels as a request, so it passes E2 with the epochs of all answers (E1).
-  void send_decision(RequestKind kind, std::string_view encoded_outcomes) const {
-    const auto outcomes = std::make_shared<std::string>(encoded_outcomes);
-    send_control_request(
-        environment,
-        {.kind = kind, .shard = shard, .transactions = {transaction}, .part_outcomes = *outcomes},
-        [outcomes](const ClientReply& /*reply*/) {});
-  }
-};
-
 }  // namespace
 
 LogIndex AgeTimer::take_old_index(Instant now, Duration period, LogIndex last_index) {
@@ -86,8 +41,8 @@ void Maintenance::run_timers() {
   const Settings& settings = environment_.settings;
   const LogIndex commit_index = raft_.get_commit_index();
   if (const LogIndex index = lock_timer_.take_old_index(now, settings.lock_timeout, commit_index)) {
-    executor_.set_overdue_locks(std::exchange(old_lock_index_, index),
-                                lock_resolver_.get_deferred_transactions());
+    locks_.set_overdue_locks(std::exchange(old_lock_index_, index),
+                             lock_resolver_.get_deferred_transactions());
     environment_.counters.lock_timeouts += lock_resolver_.resolve_locks(
         environment_, raft_.get_shard(), executor_.get_latest().get_locks(), index);
   }
@@ -122,41 +77,6 @@ void Maintenance::expire_clients() {
     executor_.append_entry({.kind = EntryKind::ExpireClients,
                             .detail = encode_to_string(ClientExpiryDetail{index, {}})});
   }
-}
-
-std::size_t LockResolver::resolve_locks(const ShardEnvironment& environment, ShardId shard,
-                                        const LockTable& locks, LogIndex old_index) {
-  deferred_transactions_->clear();
-  std::size_t lock_count = 0;
-  for (const auto& [transaction, lock] : locks.get_items()) {
-    if (lock.index > old_index || !resolving_transactions_->insert(transaction).second) {
-      continue;
-    }
-    COVER_BRANCH("T4_lock_timeout");
-    ++lock_count;
-    const std::vector<TransactionId> parts = lock.get_deciding_parts(transaction);
-    const auto resolution = std::make_shared<LockResolution>(
-        LockResolution{environment, shard, transaction, lock.collects_outcomes, parts.size()});
-    for (const TransactionId& part : parts) {
-      send_control_request(environment,
-                           {.kind = RequestKind::Cancel,
-                            .shard = part.decider,
-                            .id = part.request,
-                            .transactions = {transaction},
-                            .collects_outcomes = lock.collects_outcomes},
-                           [resolution, resolving = resolving_transactions_,
-                            deferred = deferred_transactions_](const ClientReply& reply) {
-                             if (reply.is_deferred_cancellation()) {
-                               deferred->insert(resolution->transaction);
-                             }
-                             resolution->handle_answer(reply);
-                             if (resolution->answer_count == resolution->part_count) {
-                               resolving->erase(resolution->transaction);
-                             }
-                           });
-    }
-  }
-  return lock_count;
 }
 
 // Normally the client discards a result. This finds those of clients that failed.

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <memory>
-#include <set>
-#include <string>
-#include <vector>
-
+#include "shard/locks/lock_manager.h"
+#include "shard/locks/lock_resolver.h"
 #include "shard/request/executor.h"
 
 namespace tandemkv {
@@ -20,29 +17,12 @@ class AgeTimer {
   LogIndex index_ = 0;
 };
 
-// T4: asks for the outcomes of the transactions whose locks are old, and sends the decisions.
-class LockResolver {
- public:
-  // Resolves the locks up to old_index. Returns how many were not being resolved yet.
-  std::size_t resolve_locks(const ShardEnvironment& environment, ShardId shard,
-                            const LockTable& locks, LogIndex old_index);
-  // T10: those whose cancellation a decider has refused since the last call of resolve_locks.
-  [[nodiscard]] const std::set<TransactionId>& get_deferred_transactions() const {
-    return *deferred_transactions_;
-  }
-
- private:
-  std::shared_ptr<std::set<TransactionId>> deferred_transactions_ =
-      std::make_shared<std::set<TransactionId>>();
-  std::shared_ptr<std::set<TransactionId>> resolving_transactions_ =
-      std::make_shared<std::set<TransactionId>>();
-};
-
 // A serving leader's background work: abandoned locks and kept results (T4), and idle clients (R7).
 class Maintenance {
  public:
-  Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor)
-      : environment_(environment), raft_(raft), executor_(executor) {}
+  Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
+              LockManager& locks)
+      : environment_(environment), raft_(raft), executor_(executor), locks_(locks) {}
 
   void run_timers();
 
@@ -53,6 +33,7 @@ class Maintenance {
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   Executor& executor_;
+  LockManager& locks_;
   AgeTimer lock_timer_;
   AgeTimer kept_result_timer_;
   AgeTimer client_timer_;

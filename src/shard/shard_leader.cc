@@ -18,10 +18,11 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
       leader_(leader),
       executor_(environment, raft, leader, state, integrity),
       queues_(environment.clock, environment.memory_budget),
+      locks_(environment, raft.get_shard(), executor_, queues_),
       sliced_requests_(environment, raft.get_shard(), executor_, queues_),
       replies_(environment, raft, leader, state),
-      gate_(environment, raft, leader, executor_, queues_, sliced_requests_, replies_),
-      rules_(environment, raft, leader, state, witness, executor_, queues_, replies_, gate_,
+      gate_(environment, raft, leader, executor_, queues_, locks_, sliced_requests_, replies_),
+      rules_(environment, raft, leader, state, witness, executor_, queues_, locks_, replies_, gate_,
              [this, &state, &retention](const Attempt& attempt) {
                if (!publisher_) {
                  publisher_ = std::make_unique<ChangePublisher>(environment_, raft_, leader_, state,
@@ -30,7 +31,7 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
                }
                publisher_->handle_request(attempt.connection, attempt.request);
              }),
-      maintenance_(environment, raft, executor_),
+      maintenance_(environment, raft, executor_, locks_),
       expiry_scanner_(environment, raft, state, executor_),
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state, integrity),
@@ -122,7 +123,6 @@ void ShardLeader::resume_waiter(Waiter& waiter) {
   } else if (has_operations(request.kind)) {
     decode_trusted_operations(request.operations, operations);
   }
-  waiter.is_waiting_for_lock = false;
   Attempt attempt{waiter.connection, request, waiter.encoded_request, operations, &waiter};
   run_timed_attempt(attempt);
   if (attempt.is_waiting) {
@@ -134,7 +134,12 @@ void ShardLeader::resume_waiter(Waiter& waiter) {
       log.is_slow(now - waiter.arrival_time)) {
     log.record_request(now, request, "waited for", now - waiter.arrival_time);
   }
-  queues_.erase_waiter(waiter.id);
+  erase_waiter(waiter.id);
+}
+
+void ShardLeader::erase_waiter(WaiterId id) {
+  locks_.remove_waiter(id);
+  queues_.erase_waiter(id);
 }
 
 Waiter* ShardLeader::pop_ready_waiter() {
@@ -176,7 +181,7 @@ void ShardLeader::refuse_waiter(const FairQueue::Item& item) {
                            (item.reason == WaitReason::Share && item.cost[WriteBytes] == 0);
   gate_.refuse_request({waiter.connection, waiter.tag},
                        awaits_loop ? RefusalReason::WaitQueue : RefusalReason::Backlog);
-  queues_.erase_waiter(waiter.id);
+  erase_waiter(waiter.id);
 }
 
 std::size_t ShardLeader::run_slice(std::size_t max_work) {
@@ -257,20 +262,9 @@ void ShardLeader::run_timers() {
                          "timed out after", now - waiter.arrival_time);
     }
     replies_.send_reply({waiter.connection, waiter.tag}, {.kind = ReplyKind::TimedOut});
+    locks_.remove_waiter(waiter.id);
   });
-  // T3: a lock can become overdue while requests wait for it.
-  for (auto item = queues_.lock_queue.begin(); item != queues_.lock_queue.end();) {
-    const auto end = queues_.lock_queue.upper_bound(item->first);
-    const bool is_overdue = executor_.get_latest().get_locks().find_item(item->first) != nullptr &&
-                            executor_.is_lock_overdue(item->first);
-    for (; is_overdue && item != end; ++item) {
-      if (Waiter* waiter = queues_.find_waiter(item->second)) {
-        queues_.revoke_precedence(*waiter);
-        queues_.release_lock_waiter(*waiter);
-      }
-    }
-    item = end;
-  }
+  locks_.run_timers();
   queues_.wake_commit_queue(raft_.get_commit_index());  // See Executor::expire_record.
   run_ready_waiters();
   if (leader_.is_serving() && !leader_.is_paused()) {

@@ -84,6 +84,7 @@ class ShardLeader {
   }
   Waiter* pop_ready_waiter();
   void resume_waiter(Waiter& waiter);
+  void erase_waiter(WaiterId id);
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
@@ -92,6 +93,7 @@ class ShardLeader {
   std::unique_ptr<ChangePublisher> publisher_;  // Null while the shard has no subscriber.
   Executor executor_;
   WaitQueues queues_;
+  LockManager locks_;
   SlicedRequests sliced_requests_;
   ReplyQueue replies_;
   RequestGate gate_;

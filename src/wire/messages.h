@@ -217,7 +217,7 @@ enum class RequestKind : std::uint8_t {
   // With further transactions, the items are the ids of all parts, on distinct shards (T4, T6).
   Prepare = 9,
   // For transactions[0] (T2): Committed once no failover can restore its lock. After an abort,
-  // is_contended says that the lock has blocked a part of another transaction (T7).
+  // is_contended tells a client of release 0.3.3 that the lock has blocked a request.
   CommitTransaction = 10,
   AbortTransaction = 11,
   // T4: Committed, with outcome Ok if no failover can restore a lock of any of transactions,
@@ -266,6 +266,16 @@ inline Epoch get_max_untrusted_epoch(std::int64_t wall_time_ms) {
       std::max(wall_time_ms - (std::int64_t{1} << 39), std::int64_t{1} << 40));
 }
 
+// What a Cancel does with an id that has no entry. The last two need cluster version 4.
+enum class CancelMode : std::uint8_t {
+  Bar,      // R5, T4: the id never executes.
+  Inquire,  // T12: the answer awaits the part's vote if that part waits for a lock.
+  Wound,    // T7: the same, and the part votes no if it waits for an older transaction.
+};
+
+// T7: how long a part waits for older transactions in its first attempt.
+inline constexpr std::uint32_t initial_lock_wait_ms = 20;
+
 struct ClientRequest {
   static constexpr MessageType type = MessageType::ClientRequest;
   RequestKind kind = RequestKind::CausalRead;
@@ -287,8 +297,8 @@ struct ClientRequest {
   std::vector<TransactionId> transactions;
   // X5: in a witness record, INT64_MAX. Release 0.2 stores its upper bound of the cluster time.
   std::int64_t witness_time_ms = 0;
-  // For a prepare, or a decider's part without a stamp: wait for a conflicting lock instead of
-  // failing with Conflict (T7).
+  // T7: this part queues for conflicting locks. Otherwise it waits once if it has a start time, and
+  // then fails with Conflict.
   bool waits_for_lock = false;
   // T5: no part of the transaction has a mutation, so the shard need not store a large result.
   bool is_read_only = false;
@@ -300,17 +310,28 @@ struct ClientRequest {
   // I5: encoded PartOutcomes, in the key's CommitTransaction. A part that has any shares them,
   // after it has completed the last one with its own outcome and result.
   std::string_view part_outcomes;
-  // T7: unless it is 0, the leader replies TimedOut after it has waited this long for locks.
+  // T7: unless it is 0, a queued part fails with Conflict after this long a wait for older ones.
   std::uint32_t max_lock_wait_ms = 0;
   // T10: the client repeats this DeferCancellation every deferral_renewal_interval.
   bool is_renewed = false;
-  // G4: the lease of a part's transaction. If it is 0, the operations may name one.
+  // G4: the lease of a part's transaction, from a client of release 0.3.3.
   std::int64_t lease_id = 0;
   // R10: one more than a commit index that the client knew when it sent this attempt, so a fence
   // that is requested afterwards has at least this index. 0 if no fence applies to the attempt.
   LogIndex fence_bound = 0;
   std::uint32_t checksum = 0;  // S7: of a strong write or prepare from version 4 on, or else 0.
+  // T7: the cluster time at which a part's transaction was first attempted, or 0. It only orders
+  // waits, so a wrong clock changes no answer.
+  std::int64_t start_time_us = 0;
+  CancelMode cancel_mode = CancelMode::Bar;
 
+  [[nodiscard]] bool is_transaction_part() const {
+    return kind == RequestKind::Prepare || !participants.empty();
+  }
+  // T12: the client sends the transaction's other parts once the leader has replied Dequeued.
+  [[nodiscard]] bool is_leading_prepare() const {
+    return is_parallel_prepare() && waits_for_lock && max_lock_wait_ms == 0;
+  }
   [[nodiscard]] bool is_fenced(LogIndex fence_index) const {
     return fence_bound != 0 && fence_index >= fence_bound;
   }
@@ -326,7 +347,8 @@ struct ClientRequest {
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
     // Most requests have none of these, and stored witness records may lack them.
-    const bool has_fence_bound = self.fence_bound != 0 || self.checksum != 0;
+    const bool has_order = self.start_time_us != 0 || self.cancel_mode != CancelMode::Bar;
+    const bool has_fence_bound = self.fence_bound != 0 || self.checksum != 0 || has_order;
     const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || has_fence_bound;
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
                               self.max_lock_wait_ms != 0 || has_lease_fields;
@@ -336,7 +358,8 @@ struct ClientRequest {
                          self.max_lock_wait_ms);
     visit.visit_added_if(has_lease_fields, self.is_renewed, self.lease_id);
     visit.visit_added_if(has_fence_bound, self.fence_bound);
-    visit.visit_added_if(self.checksum != 0, self.checksum);
+    visit.visit_added_if(self.checksum != 0 || has_order, self.checksum);
+    visit.visit_added_if(has_order, self.start_time_us, self.cancel_mode);
   }
 };
 
@@ -367,6 +390,8 @@ enum class ReplyKind : std::uint8_t {
   OutdatedSettings = 17,
   // A refusal for fence_bound (R10). commit_index covers the fence.
   Fenced = 18,
+  // T12: a leading prepare is the next to get its lock, or has it. Another reply follows.
+  Dequeued = 19,
 };
 
 struct StrongOnlyFields {

@@ -453,23 +453,23 @@ TEST_F(ContentionScenario, EndsDeadlocksOfOppositeDeciders) {
   expect_each_sale_without_lock_timeout();
 }
 
-TEST_F(ContentionScenario, DeciderThatCanDeadlockWaitsOnlyInEveryFourthRetry) {
+TEST_F(ContentionScenario, DeciderReleasesItsOtherLocksWhileOlderLockLasts) {
   const FilterId filter = filter_messages<ClientRequest>(
       FilterAction::Drop,
       [](const Envelope&, const auto& request) { return request.shard == third_shard; });
   submit_request({clients_[0], clients_[0]->open_unrecorded_session()},
                  make_sale({first_shard, third_shard}));
   run_for(50ms);
-  const auto attempt_count = count_requests(RequestKind::StrongWrite);
-  const auto wait_count = count_messages<ClientRequest>(
-      [](const Envelope&, const auto& request) { return request.max_lock_wait_ms != 0; });
-  const PendingReply reply =
-      submit_request({clients_[1], clients_[1]->open_unrecorded_session()},
-                     make_sale({first_shard, second_shard}).set_decider(get_key()));
-  wait_until("the decider has waited twice", [&] { return *wait_count == 2; });
-  EXPECT_GE(*attempt_count, 8);
-  get_network().remove_filter(filter);
+  const PendingReply reply = submit_request(
+      {clients_[1], clients_[1]->open_unrecorded_session()},
+      make_sale({first_shard, second_shard}).set_decider(get_key()).set_timeout(10s));
+  run_for(10ms);
 
+  EXPECT_TRUE(execute_request({clients_[2], clients_[2]->open_unrecorded_session()},
+                              make_sale({second_shard}).set_timeout(100ms))
+                  .is_ok());
+  EXPECT_FALSE(reply->has_value());
+  get_network().remove_filter(filter);
   EXPECT_EQ(wait_for_reply(reply).status.message, "");
 }
 

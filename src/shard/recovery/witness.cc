@@ -121,6 +121,7 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   ClientRequest timed_request = request;
   timed_request.witness_time_ms = INT64_MAX;
   timed_request.settings_version_bound = 0;  // A replay does not test it.
+  timed_request.start_time_us = 0;
   ByteBuffer& encoded_request = environment_.scratch.encoded_record;
   encoded_request.clear_contents();
   encode_fields(encoded_request, timed_request);

@@ -177,20 +177,16 @@ const TransactionId* Executor::find_blocking_lock(Operations operations) const {
 
 std::optional<Evaluation> Executor::find_transaction_conflict(const ClientRequest& request,
                                                               BoundOperations bound,
-                                                              std::int64_t time_ms, bool is_replay,
-                                                              bool has_queued) {
-  const bool is_prepare = request.kind == RequestKind::Prepare;
-  if (!is_prepare && request.participants.empty()) {
+                                                              std::int64_t time_ms,
+                                                              bool is_replay) const {
+  if (!request.is_transaction_part()) {
     return std::nullopt;
   }
   // T9: the part may have completed under the leader that granted a lock without record reads.
   const TransactionId* const transaction = is_replay
                                                ? latest_.get_locks().find_conflict(bound.operations)
                                                : find_blocking_lock(bound.operations);
-  // T7: parts of transactions that waited for each other's locks could deadlock.
-  if (transaction != nullptr || follows_deadline(bound.records, time_ms) ||
-      (is_prepare && !has_queued &&
-       lock_intents_.blocks_prepare(request, bound.operations, environment_.clock.get_time()))) {
+  if (transaction != nullptr || follows_deadline(bound.records, time_ms)) {
     return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
   }
   return std::nullopt;

@@ -5,12 +5,10 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "data/cells.h"
 #include "raft/raft_leader.h"
 #include "shard/integrity/cell_integrity.h"
-#include "shard/locks/lock_intents.h"
 #include "shard/state/shard_state.h"
 #include "shard/time/unassigned_keys.h"
 #include "wire/key_deadline.h"
@@ -51,17 +49,6 @@ class Executor {
   [[nodiscard]] std::size_t get_pending_bytes() const { return pending_entries_.get_byte_count(); }
   [[nodiscard]] CellCache& get_cache() const { return cache_; }
   UnassignedKeys& get_unassigned_keys() { return unassigned_keys_; }
-  LockIntents& get_lock_intents() { return lock_intents_; }
-  // T4 has failed to resolve the locks up to index within a lock_timeout. Those of
-  // deferred_transactions are not overdue, since their deciders have answered (T10).
-  void set_overdue_locks(LogIndex index, std::set<TransactionId> deferred_transactions) {
-    overdue_lock_index_ = index;
-    deferred_transactions_ = std::move(deferred_transactions);
-  }
-  [[nodiscard]] bool is_lock_overdue(const TransactionId& transaction) const {
-    return latest_.get_locks().find_item(transaction)->index <= overdue_lock_index_ &&
-           !deferred_transactions_.contains(transaction);
-  }
 
   // Fills records. Returns how many lack their deadline cell.
   std::size_t find_records(Operations operations, std::vector<Record*>& records);
@@ -88,11 +75,11 @@ class Executor {
   // T3, T9: returns a transaction whose lock conflicts with a new write, or null.
   [[nodiscard]] const TransactionId* find_blocking_lock(Operations operations) const;
   // Returns the outcome Conflict if request is a prepare or a decider's part, and meets a lock or a
-  // deadline at or before time_ms. LockIntents do not apply to a prepare that has_queued,
-  // even if it met no lock.
-  std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
-                                                      BoundOperations bound, std::int64_t time_ms,
-                                                      bool is_replay, bool has_queued = false);
+  // deadline at or before time_ms.
+  [[nodiscard]] std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
+                                                                    BoundOperations bound,
+                                                                    std::int64_t time_ms,
+                                                                    bool is_replay) const;
   // Precondition: request.id is new, and evaluation is that of the latest state.
   void append_write(const ClientRequest& request, Operations operations,
                     const Evaluation& evaluation, bool is_replay, bool locks_only_fields = false);
@@ -159,12 +146,9 @@ class Executor {
   PendingVersions versions_;
   PendingAdditions pending_additions_;  // Of the locks in latest_.
   Reservation pending_entries_;
-  Reservation pinned_memory_;                                // Of versions_.
-  Reservation client_table_;                                 // Of latest_.
-  std::deque<std::pair<Instant, ClientId>> closed_clients_;  // Sorted by the time of closing.
-  LogIndex overdue_lock_index_ = 0;
-  std::set<TransactionId> deferred_transactions_;
-  LockIntents lock_intents_;
+  Reservation pinned_memory_;                                  // Of versions_.
+  Reservation client_table_;                                   // Of latest_.
+  std::deque<std::pair<Instant, ClientId>> closed_clients_;    // Sorted by the time of closing.
   std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
   UnassignedKeys unassigned_keys_{environment_.cluster_clock};
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -3,22 +3,9 @@
 #include "common/instrumentation.h"
 #include "common/keys.h"
 #include "data/footprint.h"
-#include "shard/request/request_validation.h"
 
 namespace tandemkv {
 namespace {
-
-// Returns the hash of a cell for which operations meet a lock, if one of the first few does. The
-// mutations of one record have one hash (T9).
-std::optional<std::uint64_t> hash_locked_cell(const Executor& executor, Operations operations) {
-  for (const Operation& operation : operations.first(std::min<std::size_t>(operations.size(), 8))) {
-    if (executor.find_blocking_lock({&operation, 1}) != nullptr) {
-      return operation.is_mutation() ? hash_bytes(operation.key)
-                                     : hash_bytes(encode_to_string(operation.key, operation.field));
-    }
-  }
-  return std::nullopt;
-}
 
 std::size_t count_record_bytes(std::span<Record* const> records) {
   std::size_t byte_count = 0;
@@ -57,8 +44,8 @@ constexpr std::uint32_t max_short_timeout_ms = 2000;  // G4: twice a shortened l
 bool has_exhausted_short_wait(const Attempt& attempt, Instant now) {
   constexpr std::uint32_t min_lease_wait_ms = 50;
   const ClientRequest& request = attempt.request;
-  return (!waits_for_locks(request) || request.max_lock_wait_ms != 0) &&
-         attempt.waiter != nullptr &&
+  return request.is_transaction_part() &&
+         (!request.waits_for_lock || request.max_lock_wait_ms != 0) && attempt.waiter != nullptr &&
          now >= attempt.waiter->arrival_time + std::chrono::milliseconds(std::max(
                                                    min_lease_wait_ms, request.max_lock_wait_ms));
 }
@@ -125,57 +112,27 @@ void RequestGate::await_commit(Attempt& attempt, LogIndex index) {
   }
 }
 
-Waiter* RequestGate::suspend_for_lock(Attempt& attempt) {
-  executor_.get_lock_intents().add_waiter(attempt.request, attempt.operations,
-                                          environment_.clock.get_time());
-  Waiter* const waiter = suspend_attempt(attempt);
-  if (waiter == nullptr) {
-    return nullptr;
+bool RequestGate::await_lock(Attempt& attempt, const Blocker& blocker, Operations footprint) {
+  const ClientRequest& request = attempt.request;
+  if (locks_.must_yield(request, attempt.waiter, blocker)) {
+    return false;
   }
-  queues_.begin_lock_wait(*waiter, attempt.request);
-  if (attempt.request.kind == RequestKind::Prepare) {
-    const std::optional<std::uint64_t> cell_hash = hash_locked_cell(executor_, attempt.operations);
-    if (cell_hash && queues_.enqueue_lock_waiter(*waiter, *cell_hash)) {
-      COVER_BRANCH("T7_prepare_follows_lock_waiter");
-      // The waiter before it may have arrived later, and must not wait for it.
-      queues_.revoke_precedence(*waiter);
-      return nullptr;
-    }
-  }
-  return waiter;
-}
-
-void RequestGate::await_lock(Attempt& attempt, const TransactionId& transaction) {
   COVER_BRANCH("T3_request_waits_for_lock");
-  if (Waiter* waiter = suspend_for_lock(attempt)) {
-    // The outage of another shard must not stop the transactions on the waiter's other records.
-    if (executor_.is_lock_overdue(transaction)) {
-      queues_.revoke_precedence(*waiter);
-      queues_.release_lock_waiter(*waiter);
-    } else {
-      queues_.grant_precedence(*waiter, attempt.operations);
-    }
-    queues_.lock_queue.emplace(transaction, waiter->id);
+  if (const Waiter* waiter = suspend_attempt(attempt);
+      waiter != nullptr &&
+      locks_.add_lock_wait(*waiter, request, blocker, footprint,
+                           /*replaces_footprint=*/footprint.data() != attempt.operations.data())) {
+    COVER_BRANCH("T12_prepare_is_next");
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Dequeued});
   }
+  return true;
 }
 
-void RequestGate::await_additions(Attempt& attempt) {
+bool RequestGate::await_additions(Attempt& attempt) {
   COVER_BRANCH("T11_addition_waits_near_overflow");
   const std::vector<Operation> footprint = add_record_reads(attempt.operations);
-  const Operations operations = std::exchange(attempt.operations, footprint);
-  if (attempt.waiter != nullptr) {
-    queues_.revoke_precedence(*attempt.waiter);
-  }
-  await_lock(attempt, *executor_.get_latest().get_locks().find_conflict(footprint));
-  attempt.operations = operations;
-}
-
-void RequestGate::await_preceding_waiter(Attempt& attempt, WaiterId preceding_id) {
-  COVER_BRANCH("T3_prepare_waits_for_waiter");
-  if (Waiter* waiter = suspend_for_lock(attempt)) {
-    queues_.grant_precedence(*waiter, attempt.operations);
-    queues_.precedence_queue.emplace(preceding_id, waiter->id);
-  }
+  return await_lock(attempt, *executor_.get_latest().get_locks().find_conflict(footprint),
+                    footprint);
 }
 
 void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
@@ -333,10 +290,9 @@ bool RequestGate::await_lease(Attempt& attempt, LeaseId lease, Operations footpr
       sliced_requests_.has_turn(attempt.waiter)) {
     return false;
   }
-  if (Waiter* waiter = suspend_attempt(attempt)) {
-    queues_.revoke_precedence(*waiter);  // It would stop the prepare of the lease's holder.
-    queues_.add_lease_waiter(*waiter, lease, footprint,
-                             /*requests_lease=*/attempt.request.kind == RequestKind::StrongRead);
+  if (const Waiter* waiter = suspend_attempt(attempt)) {
+    locks_.add_lease_wait(*waiter, lease, footprint,
+                          /*requests_lease=*/attempt.request.kind == RequestKind::StrongRead);
   }
   return true;
 }
@@ -345,34 +301,29 @@ bool RequestGate::update_lease(Attempt& attempt) {
   const Operation& operation = attempt.operations.front();
   const Instant now = environment_.clock.get_time();
   if (operation.value.empty()) {
-    queues_.release_lease(operation.integer);
+    locks_.release_lease(operation.integer);
     return true;
   }
   // K5: its holder leases all shards at once, so a wait could deadlock.
   if (operation.kind == OperationKind::GetKeyPrefixVersion) {
-    queues_.leases.add_lease(operation.integer, attempt.operations, now);
+    locks_.get_leases().add_lease(operation.integer, attempt.operations, now);
     return true;
   }
   std::vector<Operation> writes;
   for (const Operation& read : attempt.operations) {
     writes.push_back({OperationKind::DeleteRecord, read.key});
   }
-  LeaseId lease = queues_.leases.find_other_lease(attempt.operations, now);
-  lease = lease != 0 ? lease : queues_.find_awaited_lease(attempt.waiter, writes);
+  LeaseId lease = locks_.get_leases().find_other_lease(attempt.operations, now);
+  lease = lease != 0 ? lease : locks_.find_awaited_lease(attempt.waiter, writes);
   if (lease != 0) {
     return !await_lease(attempt, lease, writes);
   }
   // It waits for read locks too, as a write does. Their transactions may wait for its next lease.
   if (const TransactionId* transaction = executor_.get_latest().get_locks().find_conflict(writes);
-      transaction != nullptr && !executor_.is_lock_overdue(*transaction)) {
-    if (Waiter* waiter = suspend_for_lock(attempt)) {
-      queues_.revoke_precedence(*waiter);
-      queues_.grant_precedence(*waiter, writes);
-      queues_.lock_queue.emplace(*transaction, waiter->id);
-    }
-    return false;
+      transaction != nullptr && !locks_.is_lock_overdue(*transaction)) {
+    return !await_lock(attempt, *transaction, writes);
   }
-  queues_.leases.add_lease(operation.integer, attempt.operations, now);
+  locks_.get_leases().add_lease(operation.integer, attempt.operations, now);
   return true;
 }
 
@@ -385,13 +336,14 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
         first.integer != 0 && !update_lease(attempt)) {
       return std::nullopt;
     }
-  } else if (!queues_.leases.is_empty() && request.kind != RequestKind::CausalRead) [[unlikely]] {
+  } else if (!locks_.get_leases().is_empty() && request.kind != RequestKind::CausalRead)
+      [[unlikely]] {
     // A read-only part waits too, since the holder's commit would wait for its lock.
-    const LeaseId lease = queues_.leases.find_other_lease(
+    const LeaseId lease = locks_.get_leases().find_other_lease(
         attempt.operations, environment_.clock.get_time(), request.lease_id);
     // It cannot outwait a long lease, whether it makes many short waits or one on each shard.
     if (lease != 0 && request.timeout_ms <= max_short_timeout_ms) {
-      queues_.leases.shorten_leases(attempt.operations);
+      locks_.get_leases().shorten_leases(attempt.operations);
     }
     if (lease != 0 && has_exhausted_short_wait(attempt, environment_.clock.get_time())) {
       return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
@@ -400,21 +352,21 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
       return std::nullopt;
     }
     if (lease != 0) {
-      queues_.leases.shorten_leases(attempt.operations);
+      locks_.get_leases().shorten_leases(attempt.operations);
     }
   }
   // T3: overlapping locks would otherwise starve the preceding request. That may wait for a lock
   // whose transaction waits for a lease, so the lease's holder passes it.
   if (attempt.request.kind == RequestKind::Prepare &&
-      !queues_.leases.has_own_lease(attempt.operations, environment_.clock.get_time(),
-                                    request.lease_id)) {
-    if (const WaiterId preceding_id = queues_.find_preceding_waiter(
-            attempt.waiter, make_lock_footprint(attempt.operations))) {
-      if (!attempt.request.waits_for_lock) {
-        return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
+      !locks_.get_leases().has_own_lease(attempt.operations, environment_.clock.get_time(),
+                                         request.lease_id)) {
+    if (const WaiterId preceding_id =
+            locks_.find_preceding_waiter(request, attempt.operations, attempt.waiter)) {
+      COVER_BRANCH("T3_prepare_waits_for_waiter");
+      if (await_lock(attempt, preceding_id)) {
+        return std::nullopt;
       }
-      await_preceding_waiter(attempt, preceding_id);
-      return std::nullopt;
+      return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
     }
   }
   const EvaluationInput input{attempt.operations, attempt.records, point, attempt.time.latest_ms};
@@ -594,9 +546,8 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
       continue;
     }
     if (const TransactionId* transaction = executor_.find_lock(*record)) {
-      // Parts of transactions that waited could deadlock, so evaluate_write gives them Conflict.
-      if (waits_for_locks(attempt.request)) {
-        await_lock(attempt, *transaction);
+      // A part that may not wait gets Conflict from Executor::find_transaction_conflict.
+      if (await_lock(attempt, *transaction)) {
         return false;
       }
     } else {

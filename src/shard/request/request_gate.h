@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/locks/lock_manager.h"
 #include "shard/request/executor.h"
 #include "shard/request/reply_queue.h"
 #include "shard/request/sliced_requests.h"
@@ -30,13 +31,14 @@ struct Attempt {
 class RequestGate {
  public:
   RequestGate(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
-              Executor& executor, WaitQueues& queues, SlicedRequests& sliced_requests,
-              ReplyQueue& replies)
+              Executor& executor, WaitQueues& queues, LockManager& locks,
+              SlicedRequests& sliced_requests, ReplyQueue& replies)
       : environment_(environment),
         raft_(raft),
         leader_(leader),
         executor_(executor),
         queues_(queues),
+        locks_(locks),
         sliced_requests_(sliced_requests),
         replies_(replies) {}
 
@@ -71,9 +73,12 @@ class RequestGate {
   void await_admission(Attempt& attempt);
   void await_key_page(Attempt& attempt);
   void await_commit(Attempt& attempt, LogIndex index);
-  void await_lock(Attempt& attempt, const TransactionId& transaction);
+  // These two return false, and have no effect, if the attempt is a part that must vote no (T7).
+  bool await_lock(Attempt& attempt, const Blocker& blocker) {
+    return await_lock(attempt, blocker, attempt.operations);
+  }
   // T11: for the undecided additions to its fields, which later additions then do not pass.
-  void await_additions(Attempt& attempt);
+  bool await_additions(Attempt& attempt);
 
  private:
   // D4. A key scan could omit a record that this replica has lost.
@@ -91,13 +96,10 @@ class RequestGate {
             executor_.get_pending_bytes(), leader_.get_progress().get_max_pending_bytes(),
             executor_.get_versions().get_pinned_bytes()};
   }
-  // As suspend_attempt. It also returns null if the attempt now follows another lock waiter.
-  Waiter* suspend_for_lock(Attempt& attempt);
+  bool await_lock(Attempt& attempt, const Blocker& blocker, Operations footprint);
   AdmissionResult request_admission(Attempt& attempt, const Demand& demand);
   bool admit_demand(Attempt& attempt, const Demand& demand);
   void await_capacity(Attempt& attempt, FairQueue::Item item);
-  // For the end of the waiter that WaitQueues::find_preceding_waiter has returned.
-  void await_preceding_waiter(Attempt& attempt, WaiterId preceding_id);
   // Returns false if the attempt must pass lease instead. No later lease conflicts with footprint.
   bool await_lease(Attempt& attempt, LeaseId lease, Operations footprint);
   // G4: for a read that acquires or releases a lease.
@@ -114,6 +116,7 @@ class RequestGate {
   RaftLeader& leader_;
   Executor& executor_;
   WaitQueues& queues_;
+  LockManager& locks_;
   SlicedRequests& sliced_requests_;
   ReplyQueue& replies_;
 };

@@ -84,7 +84,7 @@ void RequestRules::run_attempt(Attempt& attempt) {
     case RequestKind::Subscribe:
       return handle_subscription_(attempt);
     case RequestKind::DeferCancellation:
-      return deferrals_.add_deferral(attempt.connection, request);
+      return locks_.get_deferrals().add_deferral(attempt.connection, request);
     case RequestKind::Witness:
     case RequestKind::Probe:
       break;
@@ -103,7 +103,6 @@ void RequestRules::handle_commit() {
 }
 
 void RequestRules::run_timers() {
-  deferrals_.run_timers();
   if (has_fence_waiter_ && environment_.clock.get_time() >= next_fence_time_) {
     has_fence_waiter_ = false;
     queues_.wake_admission_queue();
@@ -296,27 +295,23 @@ void RequestRules::run_write(Attempt& attempt) {
     return;
   }
   // T7: each queued prepare of a client that has crashed would hold the lock until T4 frees it.
-  if (request.waits_for_lock && attempt.waiter != nullptr &&
+  if (request.is_transaction_part() && locks_.has_waited(attempt.waiter) &&
       environment_.transport.get_output(attempt.connection) == nullptr) {
     COVER_BRANCH("T7_waiter_disconnected");
     return;
   }
   // T3, T9: the lock's transaction has voted on the present values, and may have committed.
-  if (waits_for_locks(request)) {
-    if (const TransactionId* transaction = executor_.find_blocking_lock(attempt.operations)) {
-      gate_.await_lock(attempt, *transaction);
-      return;
-    }
+  if (const TransactionId* lock_holder = executor_.find_blocking_lock(attempt.operations);
+      lock_holder != nullptr && gate_.await_lock(attempt, *lock_holder)) {
+    return;
   }
   std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
-      request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false,
-      /*has_queued=*/request.waits_for_lock);
+      request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false);
   std::optional<Evaluation> result = conflict ? conflict : gate_.evaluate_attempt(attempt);
   if (!result) {
     return;
   }
-  if (result->awaits_additions && waits_for_locks(request)) [[unlikely]] {
-    gate_.await_additions(attempt);
+  if (result->awaits_additions && gate_.await_additions(attempt)) [[unlikely]] {
     return;
   }
   limit_shared_result(request, *result);
@@ -345,9 +340,15 @@ void RequestRules::run_write(Attempt& attempt) {
     ++environment_.counters.causal_writes;
     replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation, index));
     environment_.commit_notices.add_write(attempt.connection, request.shard, {request.term, index});
-  } else {
-    answer_strong_write(attempt, evaluation);
+    return;
   }
+  if (request.kind == RequestKind::Prepare && evaluation.outcome == ErrorCode::Ok) {
+    locks_.add_holder(request, attempt.waiter);
+    if (request.is_leading_prepare()) {
+      replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Dequeued});
+    }
+  }
+  answer_strong_write(attempt, evaluation);
 }
 
 bool RequestRules::refuse_outdated_write(const Attempt& attempt) {
@@ -398,7 +399,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
       reason == SlowReason::WitnessConflict || !gate_.has_backlog_capacity(AdmissionClass::Causal);
   // The pending entry may be the session's own decision, which must not keep it in queues.
   if (request.kind == RequestKind::Prepare && request.waits_for_lock) {
-    reply.is_contended = attempt.waiter != nullptr && attempt.waiter->contended_cell_hash;
+    reply.is_contended = locks_.has_waited(attempt.waiter);
   }
   replies_.queue_reply(attempt.get_address(), reply, index);
   // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
@@ -511,7 +512,13 @@ void RequestRules::run_flush(Attempt& attempt) {
 void RequestRules::run_cancel(Attempt& attempt) {
   const ClientRequest& request = attempt.request;
   if (latest_.find_request(request.id).state == RequestState::New) {
-    if (!request.transactions.empty() && deferrals_.is_deferred(request.id)) {
+    const bool is_inquiry = request.cancel_mode != CancelMode::Bar;
+    if (const WaiterId part = is_inquiry ? locks_.handle_inquiry(request) : 0) {
+      gate_.await_lock(attempt, part);
+      return;
+    }
+    if (is_inquiry ||
+        (!request.transactions.empty() && locks_.get_deferrals().is_deferred(request.id))) {
       replies_.send_reply(attempt.get_address(),
                           {.kind = ReplyKind::TimedOut, .outcome = ErrorCode::Conflict});
       return;
@@ -582,10 +589,10 @@ void RequestRules::run_decision(Attempt& attempt) {
                                latest_.get_locks().find_item(transaction)->prepared_effects)) {
     return;
   }
-  const bool has_blocked_part = is_abort && queues_.has_blocked_part(transaction);
+  const bool has_blocked_part = is_abort && locks_.has_lock_waiter(transaction);
   if (has_lock) {
     executor_.execute_decision(attempt.request);
-    queues_.wake_lock_queue(transaction);
+    locks_.remove_holder(transaction);
   } else if (is_abort) {
     queues_.abort_prepares(transaction);
   }

@@ -3,7 +3,6 @@
 #include <functional>
 #include <vector>
 
-#include "shard/locks/cancellation_deferrals.h"
 #include "shard/recovery/witness.h"
 #include "shard/request/request_gate.h"
 
@@ -14,7 +13,7 @@ class RequestRules {
  public:
   RequestRules(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
                const ShardState& state, Witness& witness, Executor& executor, WaitQueues& queues,
-               ReplyQueue& replies, RequestGate& gate,
+               LockManager& locks, ReplyQueue& replies, RequestGate& gate,
                std::function<void(const Attempt&)> handle_subscription)
       : environment_(environment),
         raft_(raft),
@@ -25,9 +24,10 @@ class RequestRules {
         witness_(witness),
         executor_(executor),
         queues_(queues),
+        locks_(locks),
         replies_(replies),
         gate_(gate),
-        deferrals_(environment.clock, environment.transport, environment.settings),
+
         handle_subscription_(std::move(handle_subscription)) {}
 
   // Precondition: the request is valid, and names the leader's term.
@@ -68,11 +68,11 @@ class RequestRules {
   Witness& witness_;
   Executor& executor_;
   WaitQueues& queues_;
+  LockManager& locks_;
   ReplyQueue& replies_;
   RequestGate& gate_;
   std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
   std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
-  CancellationDeferrals deferrals_;
   Instant next_fence_time_;
   bool has_fence_waiter_ = false;  // In the admission queue, until next_fence_time_.
   std::function<void(const Attempt&)> handle_subscription_;

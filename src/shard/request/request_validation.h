@@ -14,12 +14,6 @@ inline bool has_operations(RequestKind kind) {
   return kind <= RequestKind::Witness || kind == RequestKind::Prepare;
 }
 
-// T2, T3. Otherwise the request is a part of a transaction that a lock makes fail with Conflict.
-inline bool waits_for_locks(const ClientRequest& request) {
-  return request.waits_for_lock ||
-         (request.kind != RequestKind::Prepare && request.participants.empty());
-}
-
 // Decodes the request's operations, if its kind has any, and returns InvalidArgument unless it is
 // well-formed. It reads no state, so a leader and its witnesses agree.
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,

@@ -11,7 +11,6 @@ Waiter& WaitQueues::add_waiter(ConnectionId connection, const ClientRequest& req
   waiter.connection = connection;
   waiter.tag = request.tag;
   waiter.request_id = request.id;
-  waiter.is_queued_part = request.waits_for_lock;
   if (request.id.sequence != 0) {
     request_ids_.insert(request.id);
   }
@@ -38,101 +37,7 @@ void WaitQueues::erase_waiter(WaiterId id) {
   if (const std::optional<TransactionId>& transaction = waiter->second.transaction) {
     prepares_.erase({*transaction, id});
   }
-  release_lock_waiter(waiter->second);
-  if (waiter->second.awaited_lease != 0) {
-    lease_footprints_.erase_item(id);
-  }
-  revoke_precedence(waiter->second);
   waiters_.erase(waiter);
-}
-
-void WaitQueues::begin_lock_wait(Waiter& waiter, const ClientRequest& request) {
-  waiter.is_waiting_for_lock = true;
-  if (request.max_lock_wait_ms != 0) {
-    waiter.lock_deadline = waiter.lock_deadline.value_or(
-        clock_.get_time() + std::chrono::milliseconds(request.max_lock_wait_ms));
-    deadlines_.emplace(*waiter.lock_deadline, waiter.id);
-  }
-}
-
-WaitQueues::Footprint WaitQueues::make_footprint(Operations operations) {
-  std::string footprint = encode_footprint(operations);
-  constexpr std::size_t index_entry_bytes = 40;
-  Reservation reservation = budget_.reserve_bytes(
-      get_waiting_pool(operations.size(), footprint.size()),
-      sizeof(Footprint) + footprint.size() + operations.size() * index_entry_bytes);
-  return {std::move(footprint), std::move(reservation)};
-}
-
-void WaitQueues::grant_precedence(Waiter& waiter, Operations operations) {
-  if (footprints_.find_item(waiter.id) == nullptr) {
-    footprints_.insert_item(waiter.id, make_footprint(operations));
-  }
-}
-
-void WaitQueues::add_lease_waiter(Waiter& waiter, LeaseId lease, Operations operations,
-                                  bool requests_lease) {
-  if (std::exchange(waiter.awaited_lease, lease) == 0) {
-    lease_footprints_.insert_item(waiter.id, make_footprint(operations));
-  }
-  lease_queue.emplace(std::pair(lease, requests_lease), waiter.id);
-}
-
-LeaseId WaitQueues::find_awaited_lease(const Waiter* waiter, Operations operations) const {
-  const WaiterId earlier_id = find_earlier_waiter(lease_footprints_, waiter, operations);
-  return earlier_id != 0 ? waiters_.at(earlier_id).awaited_lease : 0;
-}
-
-void WaitQueues::revoke_precedence(const Waiter& waiter) {
-  footprints_.erase_item(waiter.id);
-  const auto [begin, end] = precedence_queue.equal_range(waiter.id);
-  std::for_each(begin, end, [&](const auto& item) { ready_queue.push_back(item.second); });
-  precedence_queue.erase(begin, end);
-}
-
-WaiterId WaitQueues::find_preceding_waiter(const Waiter* waiter, Operations operations) const {
-  return find_earlier_waiter(footprints_, waiter, operations);
-}
-
-WaiterId WaitQueues::find_earlier_waiter(
-    const FootprintTable<WaiterId, Footprint, ConflictRule::Locks>& footprints,
-    const Waiter* waiter, Operations operations) {
-  WaiterId preceding_id = 0;
-  footprints.visit_conflicts(operations, [&](WaiterId id, const Footprint&) {
-    preceding_id = waiter == nullptr || id < waiter->id ? id : 0;
-    return preceding_id == 0;
-  });
-  return preceding_id;
-}
-
-bool WaitQueues::enqueue_lock_waiter(Waiter& waiter, std::uint64_t cell_hash) {
-  if (waiter.contended_cell_hash) {
-    return false;
-  }
-  waiter.contended_cell_hash = cell_hash;
-  Waiter* const predecessor = find_waiter(std::exchange(last_lock_waiters_[cell_hash], waiter.id));
-  if (predecessor != nullptr) {
-    predecessor->next_lock_waiter = waiter.id;
-  }
-  return predecessor != nullptr;
-}
-
-void WaitQueues::release_lock_waiter(Waiter& waiter) {
-  const std::optional<std::uint64_t> cell_hash = std::exchange(waiter.contended_cell_hash, {});
-  if (waiter.next_lock_waiter != 0) {
-    ready_queue.push_back(std::exchange(waiter.next_lock_waiter, 0));
-  } else if (cell_hash) {
-    last_lock_waiters_.erase(*cell_hash);
-  }
-}
-
-bool WaitQueues::has_blocked_part(const TransactionId& transaction) const {
-  const auto [begin, end] = lock_queue.equal_range(transaction);
-  return std::any_of(begin, end, [&](const auto& item) {
-    const auto waiter = waiters_.find(item.second);
-    return waiter != waiters_.end() &&
-           (waiter->second.is_queued_part || precedence_queue.contains(item.second));
-  });
 }
 
 void WaitQueues::abort_prepares(const TransactionId& transaction) {
@@ -152,22 +57,6 @@ void WaitQueues::wake_commit_queue(LogIndex commit_index) {
     ready_queue.push_back(commit_queue.begin()->second);
     commit_queue.erase(commit_queue.begin());
   }
-}
-
-void WaitQueues::wake_lock_queue(const TransactionId& transaction) {
-  const auto [begin, end] = lock_queue.equal_range(transaction);
-  for (auto item = begin; item != end; ++item) {
-    ready_queue.push_back(item->second);
-  }
-  lock_queue.erase(begin, end);
-}
-
-void WaitQueues::release_lease(LeaseId id) {
-  leases.remove_lease(id);
-  const auto begin = lease_queue.lower_bound({id, false});
-  const auto end = lease_queue.upper_bound({id, true});
-  std::for_each(begin, end, [&](const auto& item) { ready_queue.push_back(item.second); });
-  lease_queue.erase(begin, end);
 }
 
 void WaitQueues::wake_time_queue(const TimeBounds& time) {
@@ -201,26 +90,17 @@ Waiter* WaitQueues::pop_waiter(std::deque<WaiterId>& queue) {
 }
 
 void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle_timeout) {
-  if (!leases.is_empty()) {
-    leases.remove_expired_leases(clock_.get_time());
-  }
-  for (const auto& [lease, id] : std::exchange(lease_queue, {})) {
-    ready_queue.push_back(id);
-  }
   if (waiters_.empty()) {
     deadlines_ = {};
   }
   for (; !deadlines_.empty() && deadlines_.top().first <= clock_.get_time(); deadlines_.pop()) {
-    if (const auto waiter = waiters_.find(deadlines_.top().second);
-        waiter != waiters_.end() &&
-        (waiter->second.is_waiting_for_lock || waiter->second.deadline <= clock_.get_time())) {
+    if (const auto waiter = waiters_.find(deadlines_.top().second); waiter != waiters_.end()) {
       handle_timeout(waiter->second);
       erase_waiter(waiter->first);
     }
   }
-  const std::size_t id_count = admission_queue.size() + commit_queue.size() + lock_queue.size() +
-                               time_queue.size() + confirmation_queue.size() +
-                               precedence_queue.size();
+  const std::size_t id_count =
+      admission_queue.size() + commit_queue.size() + time_queue.size() + confirmation_queue.size();
   if (id_count > 2 * waiters_.size()) {
     const auto is_gone = [&](WaiterId id) { return !waiters_.contains(id); };
     const auto is_item_gone = [&](const auto& item) { return is_gone(item.second); };
@@ -228,8 +108,6 @@ void WaitQueues::expire_waiters(const std::function<void(const Waiter&)>& handle
     absl::erase_if(commit_queue, is_item_gone);
     absl::erase_if(time_queue, is_item_gone);
     absl::erase_if(confirmation_queue, is_item_gone);
-    absl::erase_if(precedence_queue, is_item_gone);
-    std::erase_if(lock_queue, is_item_gone);
   }
 }
 

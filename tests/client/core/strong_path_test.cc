@@ -362,14 +362,14 @@ TEST_F(TransactionTest, QueuesForContendedPartsInShardOrder) {
   EXPECT_FALSE(take_request(RequestKind::StrongWrite).waits_for_lock);
 }
 
-TEST_F(TransactionTest, RisksDeadlockInEveryFourthRetryWithGrowingWait) {
+TEST_F(TransactionTest, DoublesLimitOfDecidersWaitWithEachRetry) {
   submit_request(
       make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(0)).set_timeout(10s));
   std::vector<std::uint32_t> waits_ms;
-  for (int retry_count = 0; retry_count <= 24; ++retry_count) {
+  for (int retry_count = 0; retry_count <= 6; ++retry_count) {
     send_reply(take_request(RequestKind::Prepare), {.kind = ReplyKind::Committed});
     const ReceivedRequest decider_part = take_request(RequestKind::StrongWrite);
-    EXPECT_EQ(decider_part.waits_for_lock, retry_count > 0 && retry_count % 4 == 0);
+    EXPECT_EQ(decider_part.waits_for_lock, retry_count > 0);
     if (decider_part.waits_for_lock) {
       waits_ms.push_back(decider_part.max_lock_wait_ms);
     }
@@ -380,8 +380,7 @@ TEST_F(TransactionTest, RisksDeadlockInEveryFourthRetryWithGrowingWait) {
     send_reply(take_request(RequestKind::AbortTransaction), {.kind = ReplyKind::Committed});
     advance_time(200ms);
   }
-  EXPECT_LE(waits_ms.at(0), 15);
-  EXPECT_GE(waits_ms.at(5), 160);
+  EXPECT_EQ(waits_ms, (std::vector<std::uint32_t>{40, 80, 160, 320, 640, 1280}));
 }
 
 TEST_F(TransactionTest, KeepsSizeLimitOfKeyedRequestUnderNewLeader) {

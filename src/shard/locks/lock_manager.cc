@@ -1,0 +1,364 @@
+#include "shard/locks/lock_manager.h"
+
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+#include "common/instrumentation.h"
+#include "common/keys.h"
+#include "data/footprint.h"
+#include "shard/locks/lock_resolver.h"
+
+namespace tandemkv {
+namespace {
+
+// T12: the wait of a leading prepare whose other parts have been sent. It usually takes 1.5 round
+// trips.
+constexpr std::uint32_t max_dequeued_wait_ms = 100;
+
+// Returns the hash of a cell for which operations meet a lock, if one of the first few does. The
+// mutations of one record have one hash (T9).
+std::optional<std::uint64_t> hash_locked_cell(const Executor& executor, Operations operations) {
+  for (const Operation& operation : operations.first(std::min<std::size_t>(operations.size(), 8))) {
+    if (executor.find_blocking_lock({&operation, 1}) != nullptr) {
+      return operation.is_mutation() ? hash_bytes(operation.key)
+                                     : hash_bytes(encode_to_string(operation.key, operation.field));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+LockManager::LockManager(const ShardEnvironment& environment, ShardId shard,
+                         const Executor& executor, WaitQueues& queues)
+    : environment_(environment),
+      shard_(shard),
+      executor_(executor),
+      locks_(executor.get_latest().get_locks()),
+      queues_(queues),
+      deferrals_(environment.clock, environment.transport, environment.settings) {}
+
+const LockManager::WaiterState* LockManager::find_state(const Waiter* waiter) const {
+  const auto item = waiter != nullptr ? states_.find(waiter->id) : states_.end();
+  return item != states_.end() ? &item->second : nullptr;
+}
+
+LockManager::Rank LockManager::get_rank(const ClientRequest& request, const Waiter* waiter) const {
+  if (const WaiterState* state = find_state(waiter)) {
+    return state->rank;
+  }
+  return {request.start_time_us != 0 ? request.start_time_us : last_start_time_us_,
+          waiter != nullptr ? waiter->id : UINT64_MAX};
+}
+
+bool LockManager::may_be_older(const Blocker& blocker, std::int64_t start_time_us) const {
+  const auto* const transaction = std::get_if<TransactionId>(&blocker);
+  const auto holder = transaction != nullptr ? holders_.find(*transaction) : holders_.end();
+  return start_time_us == 0 || holder == holders_.end() ||
+         holder->second.start_time_us <= start_time_us;
+}
+
+// A request that is no part precedes by its arrival, so no client's clock can starve it.
+WaiterId LockManager::find_preceding_waiter(const ClientRequest& prepare, Operations operations,
+                                            const Waiter* waiter) const {
+  if (footprints_.is_empty()) [[likely]] {
+    return 0;
+  }
+  const Rank rank = get_rank(prepare, waiter);
+  WaiterId preceding_id = 0;
+  footprints_.visit_conflicts(make_lock_footprint(operations), [&](WaiterId id, const Footprint&) {
+    const WaiterState& other = states_.at(id);
+    const bool is_preceding = other.part_id.sequence != 0 ? other.rank < rank : id < rank.second;
+    preceding_id = is_preceding ? id : 0;
+    return !is_preceding;
+  });
+  return preceding_id;
+}
+
+bool LockManager::must_yield(const ClientRequest& request, const Waiter* waiter,
+                             const Blocker& blocker) const {
+  if (!request.is_transaction_part() || !may_be_older(blocker, request.start_time_us)) {
+    return false;
+  }
+  const WaiterState* const state = find_state(waiter);
+  // One wait decides a contested claim. A second shows a hot record, which parallel prepares would
+  // keep locked: the conflict makes the client choose it as the decider.
+  if (!request.waits_for_lock) {
+    return request.start_time_us == 0 || state != nullptr;
+  }
+  // Only a part whose transaction may hold other locks has a deadline. They must not spread an
+  // outage.
+  const bool has_deadline = state != nullptr && state->deadline;
+  return (state != nullptr && state->is_wounded) ||
+         (has_deadline &&
+          (environment_.clock.get_time() >= *state->deadline || is_lock_overdue(blocker)));
+}
+
+bool LockManager::is_lock_overdue(const Blocker& blocker) const {
+  const auto* const transaction = std::get_if<TransactionId>(&blocker);
+  return transaction != nullptr && locks_.find_item(*transaction)->index <= overdue_lock_index_ &&
+         !deferred_transactions_.contains(*transaction);
+}
+
+bool LockManager::add_lock_wait(const Waiter& waiter, const ClientRequest& request,
+                                const Blocker& blocker, Operations footprint,
+                                bool replaces_footprint) {
+  const Rank rank = get_rank(request, &waiter);
+  const auto [item, is_first_wait] = states_.try_emplace(waiter.id);
+  WaiterState& state = item->second;
+  if (is_first_wait) {
+    state = {rank, request.is_transaction_part() ? request.id : RequestId(),
+             request.kind == RequestKind::Prepare, request.start_time_us != 0};
+    if (state.part_id.sequence != 0) {
+      waiters_by_part_[request.id] = waiter.id;
+    }
+  }
+  // The outage of another shard must not stop the transactions on the waiter's other records.
+  const bool is_overdue = is_lock_overdue(blocker);
+  if (is_overdue) {
+    dequeue_prepare(state);
+  }
+  const bool has_predecessor = !is_overdue && state.is_prepare && request.waits_for_lock &&
+                               enqueue_prepare(state, footprint);
+  state.blocker = has_predecessor ? Blocker(queue_predecessor) : blocker;
+  blocked_waiters_.emplace(*state.blocker, waiter.id);
+  if (is_overdue || has_predecessor) {
+    revoke_precedence(waiter.id);
+  } else if (!footprint.empty() &&
+             (replaces_footprint || footprints_.find_item(waiter.id) == nullptr)) {
+    footprints_.insert_item(waiter.id, make_footprint(footprint));
+  }
+  // In a first wait, the holder's other parts may still be on their way, and would be overtaken.
+  const bool is_next = request.is_leading_prepare() && !is_first_wait && !is_overdue &&
+                       !has_predecessor && std::holds_alternative<TransactionId>(blocker);
+  if (const std::uint32_t limit_ms = is_next                  ? max_dequeued_wait_ms
+                                     : request.waits_for_lock ? request.max_lock_wait_ms
+                                                              : initial_lock_wait_ms;
+      request.is_transaction_part() && limit_ms != 0 && !state.deadline &&
+      (is_next || may_be_older(*state.blocker, request.start_time_us))) {
+    state.deadline = environment_.clock.get_time() + std::chrono::milliseconds(limit_ms);
+  }
+  wound_holder(state);
+  return is_next;
+}
+
+LockManager::Footprint LockManager::make_footprint(Operations operations) const {
+  std::string footprint = encode_footprint(operations);
+  constexpr std::size_t index_entry_bytes = 40;
+  Reservation reservation = environment_.memory_budget.reserve_bytes(
+      get_waiting_pool(operations.size(), footprint.size()),
+      sizeof(Footprint) + footprint.size() + operations.size() * index_entry_bytes);
+  return {std::move(footprint), std::move(reservation)};
+}
+
+bool LockManager::enqueue_prepare(WaiterState& state, Operations operations) {
+  if (!state.queue_hash) {
+    state.queue_hash = hash_locked_cell(executor_, operations);
+  }
+  if (!state.queue_hash) {
+    return false;
+  }
+  const auto item = prepare_queues_.emplace(*state.queue_hash, state.rank).first;
+  return item != prepare_queues_.begin() && std::prev(item)->first == item->first;
+}
+
+void LockManager::dequeue_prepare(WaiterState& state) {
+  const std::optional<std::uint64_t> hash = std::exchange(state.queue_hash, {});
+  if (!hash) {
+    return;
+  }
+  prepare_queues_.erase({*hash, state.rank});
+  if (const auto first = prepare_queues_.lower_bound({*hash, {INT64_MIN, 0}});
+      first != prepare_queues_.end() && first->first == *hash) {
+    if (WaiterState& next = states_.at(first->second.second);
+        next.blocker == Blocker(queue_predecessor)) {
+      COVER_BRANCH("T7_prepare_follows_lock_waiter");
+      resume_waiter(next);
+    }
+  }
+}
+
+void LockManager::revoke_precedence(WaiterId id) {
+  footprints_.erase_item(id);
+  resume_waiters(id);
+}
+
+void LockManager::resume_waiter(WaiterState& state) {
+  if (const std::optional<Blocker> blocker = std::exchange(state.blocker, {})) {
+    blocked_waiters_.erase({*blocker, state.rank.second});
+    queues_.ready_queue.push_back(state.rank.second);
+  }
+}
+
+// The requests that take no lock run first, since all of them can.
+void LockManager::resume_waiters(const Blocker& blocker) {
+  std::vector<WaiterState*> states;
+  for (auto item = blocked_waiters_.lower_bound({blocker, 0});
+       item != blocked_waiters_.end() && item->first == blocker; ++item) {
+    states.push_back(&states_.at(item->second));
+  }
+  const auto prepares =
+      std::ranges::stable_partition(states, std::logical_not(), &WaiterState::is_prepare);
+  std::ranges::sort(prepares, {}, &WaiterState::rank);
+  for (WaiterState* state : states) {
+    resume_waiter(*state);
+  }
+}
+
+void LockManager::remove_waiter(WaiterId id) {
+  lease_footprints_.erase_item(id);
+  const auto item = states_.find(id);
+  if (item == states_.end()) [[likely]] {
+    return;
+  }
+  WaiterState& state = item->second;
+  if (state.blocker) {
+    blocked_waiters_.erase({*state.blocker, id});
+  }
+  // Another attempt with the same id may have replaced the item.
+  if (const auto part = waiters_by_part_.find(state.part_id);
+      part != waiters_by_part_.end() && part->second == id) {
+    waiters_by_part_.erase(part);
+  }
+  revoke_precedence(id);
+  dequeue_prepare(state);
+  states_.erase(item);
+}
+
+void LockManager::add_holder(const ClientRequest& prepare, const Waiter* waiter) {
+  if (prepare.start_time_us == 0) {
+    return;
+  }
+  const TransactionId& transaction = prepare.transactions.front();
+  last_start_time_us_ = holders_[transaction].start_time_us = prepare.start_time_us;
+  // The other shards' answers arrive half a round trip before the client's decision.
+  if (prepare.waits_for_lock && prepare.is_parallel_prepare() && has_waited(waiter)) {
+    COVER_BRANCH("T12_leader_collects_votes");
+    ask_deciding_parts(transaction, CancelMode::Inquire);
+  }
+}
+
+void LockManager::remove_holder(const TransactionId& transaction) {
+  holders_.erase(transaction);
+  resume_waiters(transaction);
+}
+
+bool LockManager::has_lock_waiter(const TransactionId& transaction) const {
+  const auto item = blocked_waiters_.lower_bound({transaction, 0});
+  return item != blocked_waiters_.end() && item->first == Blocker(transaction);
+}
+
+void LockManager::wound_holder(const WaiterState& state) {
+  const auto* const transaction = std::get_if<TransactionId>(&*state.blocker);
+  const auto holder = transaction != nullptr ? holders_.find(*transaction) : holders_.end();
+  if (holder != holders_.end() && state.has_start_time &&
+      state.rank.first < holder->second.start_time_us &&
+      !std::exchange(holder->second.is_wounded, true)) {
+    ask_deciding_parts(*transaction, CancelMode::Wound);
+  }
+}
+
+// The decision runs as a waiter, so that it passes E2 like a request, without a trip to this node's
+// address.
+void LockManager::ask_deciding_parts(const TransactionId& transaction, CancelMode mode) {
+  resolve_lock(
+      environment_, shard_, transaction, *locks_.find_item(transaction), mode,
+      [this, lifetime = std::weak_ptr(lifetime_)](ClientRequest decision) {
+        if (lifetime.expired()) {
+          return;
+        }
+        decision.epoch = environment_.client.make_token().epoch;
+        decision.timeout_ms = max_leader_wait_ms;
+        const Waiter& waiter =
+            queues_.add_waiter(ConnectionId::None, decision, encode_to_string(decision), 0);
+        queues_.ready_queue.push_back(waiter.id);
+        environment_.work_scheduler.schedule_waiters(shard_);
+      },
+      [this, transaction, lifetime = std::weak_ptr(lifetime_)](const ClientReply& /*reply*/,
+                                                               bool is_last) {
+        if (is_last && !lifetime.expired() && holders_.contains(transaction)) {
+          holders_.at(transaction).is_wounded = false;
+        }
+      });
+}
+
+WaiterId LockManager::handle_inquiry(const ClientRequest& inquiry) {
+  const auto part = waiters_by_part_.find(inquiry.id);
+  if (part == waiters_by_part_.end()) {
+    return 0;
+  }
+  if (WaiterState& state = states_.at(part->second);
+      inquiry.cancel_mode == CancelMode::Wound && !state.is_wounded) {
+    COVER_BRANCH("T7_waiter_wounded");
+    state.is_wounded = true;
+    if (state.blocker && may_be_older(*state.blocker, state.rank.first)) {
+      dequeue_prepare(state);
+      resume_waiter(state);
+    }
+  }
+  return part->second;
+}
+
+void LockManager::add_lease_wait(const Waiter& waiter, LeaseId lease, Operations footprint,
+                                 bool requests_lease) {
+  // Its precedence, or its position in a queue, would stop the prepare of the lease's holder.
+  revoke_precedence(waiter.id);
+  if (const auto item = states_.find(waiter.id); item != states_.end()) {
+    dequeue_prepare(item->second);
+  }
+  if (const Footprint* known = lease_footprints_.find_item(waiter.id);
+      known == nullptr || known->lease != lease) {
+    Footprint item = make_footprint(footprint);
+    item.lease = lease;
+    lease_footprints_.insert_item(waiter.id, std::move(item));
+  }
+  lease_queue_.emplace(std::pair(lease, requests_lease), waiter.id);
+}
+
+LeaseId LockManager::find_awaited_lease(const Waiter* waiter, Operations operations) const {
+  LeaseId lease = 0;
+  lease_footprints_.visit_conflicts(operations, [&](WaiterId id, const Footprint& footprint) {
+    lease = waiter == nullptr || id < waiter->id ? footprint.lease : 0;
+    return lease == 0;
+  });
+  return lease;
+}
+
+void LockManager::release_lease(LeaseId id) {
+  leases_.remove_lease(id);
+  const auto begin = lease_queue_.lower_bound({id, false});
+  const auto end = lease_queue_.upper_bound({id, true});
+  std::for_each(begin, end, [&](const auto& item) { queues_.ready_queue.push_back(item.second); });
+  lease_queue_.erase(begin, end);
+}
+
+void LockManager::run_timers() {
+  const Instant now = environment_.clock.get_time();
+  deferrals_.run_timers();
+  if (!leases_.is_empty()) {
+    leases_.remove_expired_leases(now);
+  }
+  for (const auto& [lease, id] : std::exchange(lease_queue_, {})) {
+    queues_.ready_queue.push_back(id);
+  }
+  for (auto& [id, state] : states_) {
+    if (!state.blocker) {
+      continue;
+    }
+    if (state.deadline && now >= *state.deadline &&
+        may_be_older(*state.blocker, state.has_start_time ? state.rank.first : 0)) {
+      COVER_BRANCH("T7_wait_reached_limit");
+      dequeue_prepare(state);
+      resume_waiter(state);
+    } else if (is_lock_overdue(*state.blocker)) {
+      // A lock can become overdue while requests wait for it.
+      revoke_precedence(id);
+      dequeue_prepare(state);
+    } else {
+      wound_holder(state);  // A wound can arrive before the wait that it should end.
+    }
+  }
+}
+
+}  // namespace tandemkv
