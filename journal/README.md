@@ -24,6 +24,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [rollback-selection](protocol/rollback-selection.md): Making the selection of a rollback part of its transaction
 - [hot-items](protocol/hot-items.md): Hot items with idempotency keys, and queues for locks
 - [additions](protocol/additions.md): `add_to_field`, whose prepares do not conflict
+- [lock-order](protocol/lock-order.md): Start times, wounds, and queues for several hot records
 - [request-counters](protocol/request-counters.md): Limits on the epochs and ids in a request
 - [fences](protocol/fences.md): Stopping the indeterminate writes of other gateways and of interrupted commands
 - [cluster-time](protocol/cluster-time.md): Deadlines that no single clock can move

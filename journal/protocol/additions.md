@@ -9,7 +9,7 @@ A transaction has one decider, which takes no lock ([hot items](hot-items.md)). 
 
 | Option | Verdict |
 |---|---|
-| A better queue | Worth having, but bounded by the round trip |
+| A better queue | Built ([lock order](lock-order.md)), but bounded by the round trip |
 | Let `increment_field` commute, and return its sum with the decision | Not built. Two records would order two transactions differently, and the sums would show it |
 | Evaluate on an undecided predecessor's effects | Not built. Each abort would abort all successors |
 | Effects that followers add | Not built. Checkpoints, snapshots and deferred effects rely on effects being blind writes that can be applied twice |

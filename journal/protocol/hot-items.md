@@ -59,3 +59,5 @@ Each client must first meet the contention, and until then its parallel prepares
 | 1 s (chosen) | 0, 0 | 0, 0 | 0, 9,028 |
 
 The cause of the last figure was not isolated. A hot record with many clients should be named by `set_decider`.
+
+[Start times](lock-order.md) have since replaced the refusal of prepares after a wait, and the order of shards.

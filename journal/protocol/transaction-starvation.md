@@ -29,3 +29,5 @@ so recorded nothing. The chosen form costs nothing until a transaction has had t
 The 12 ms were tuned on loopback. Where read locks take longer than that to drain, many overlapping
 readers can still starve a writer. A queue per lock would be fair, but needs deadlock detection across shards.
 [Such queues](hot-items.md) have since replaced B.
+
+[Start times](lock-order.md) have since replaced the refusal of prepares after a wait, and the order of shards.

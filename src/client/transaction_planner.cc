@@ -148,6 +148,9 @@ AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan, AttemptHis
     attempt.is_decider_queued = is_queued(*decider);
     // At such a rate, the cost of witnesses matters more than the round trip that they save.
     attempt.uses_witnesses = get_score(*decider) < max_score;
+  } else {
+    // T12: the leaders of the hot records await commits, which a fast vote would not expedite.
+    attempt.uses_witnesses = attempt.queued_count == 0;
   }
   return attempt;
 }

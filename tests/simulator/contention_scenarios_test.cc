@@ -494,14 +494,17 @@ TEST_F(ContentionScenario, TakesNoLockForQueuedPrepareOfAbortedTransaction) {
   const auto make_request = [&](std::size_t /*number*/) { return Request(sale); };
   run_rivals(24, make_request);
   // A waiter expires at a tick, so the rounds vary the time from the abort to the next tick.
-  for (int round = 0; round < 4; ++round) {
+  // The first four have a decider, and the others lead with that prepare (T12).
+  for (int round = 0; round < 8; ++round) {
     run_for(15ms);
     const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
     run_rivals(1, make_request);
     const auto abort_count = count_requests(RequestKind::AbortTransaction);
-    EXPECT_FALSE(execute_request({clients_[0], clients_[0]->open_unrecorded_session()},
-                                 Request(sale).set_timeout(2ms))
-                     .is_ok());
+    EXPECT_FALSE(
+        execute_request(
+            {clients_[0], clients_[0]->open_unrecorded_session()},
+            Request(sale).set_decider(round < 4 ? get_key(second_shard) : "").set_timeout(2ms))
+            .is_ok());
     run_for(1ms);
     get_network().remove_filter(filter);
     run_rivals(3, make_request);

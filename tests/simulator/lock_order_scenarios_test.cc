@@ -263,6 +263,7 @@ TEST_F(LockOrderScenario, StoresResultOfLeadingPrepareOnceIfItsNoticeIsLost) {
   const Reply reply = execute_request(older_, request);
   ASSERT_TRUE(reply.is_ok());
   ASSERT_GT(*notice_count, 0);
+  run_for(10ms);
   older_.client->crash_process(Failure::ProcessCrash);
   get_network().end_faults();
 

@@ -13,3 +13,5 @@ The [queues for contended records](../../protocol/parallel-commit.md) had left t
 
 **Test.** The client's test of deciders that can deadlock requires the full timeout beside the limit, and `ContentionScenario.EndsDeadlocksOfOppositeDeciders` that the limit ends the wait.
 `SlowDeciderScenario` requires that it ends nothing else, and fails under the mutation `T7_lock_wait_limits_every_wait`.
+
+[Start times](../../protocol/lock-order.md) have since replaced the schedule of retries, the lock intents and the leases of the client.

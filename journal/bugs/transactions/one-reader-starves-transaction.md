@@ -13,3 +13,5 @@ A decider that the application names has [a rule of its own](reads-starve-transa
 **Cost.** Such a retry locks a contended record that it would have left unlocked as the decider.
 
 **Test.** `ReadersScenario.StarveNoWriterWhoseDeciderIsTheLowerShard`, which fails under the mutation `T7_keep_lower_decider`.
+
+[Start times](../../protocol/lock-order.md) have since replaced the schedule of retries, the lock intents and the leases of the client.

@@ -16,3 +16,5 @@ A prepare in a chain of rivals has none until it is the first, since the chain i
 **Cost.** More prepares vote no beside a waiting request, and retry in a queue. A waiting request holds its footprint twice.
 
 **Tests.** `OverlappingLockScenario` (mutation `T3_ignore_precedence`) and `ContentionScenario.RequestBehindUnresolvableLockBlocksNoTransaction` (`T3_precedence_behind_overdue_lock`).
+
+[Start times](../../protocol/lock-order.md) have since replaced the schedule of retries, the lock intents and the leases of the client.

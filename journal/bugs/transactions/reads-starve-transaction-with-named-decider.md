@@ -18,3 +18,5 @@ Found by a model-labelled tester in the fixes for 0.3.1. `tests/reproductions/re
 **Cost.** None for a transaction that blocks no other. The fix needs an upgraded leader.
 
 **Test.** `ReadersScenario.StarveNoWriterThatNamesTheLowerShardAsDecider`, which fails under the mutation `T7_ignore_blocked_part`.
+
+[Start times](../../protocol/lock-order.md) have since replaced the schedule of retries, the lock intents and the leases of the client.

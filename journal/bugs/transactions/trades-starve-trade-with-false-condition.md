@@ -14,3 +14,5 @@ An operation that fails with `InvalidArgument` cannot be inverted, and has [anot
 **Cost.** None measured.
 
 **Test.** `FailingTradeScenario.TradesStarveNoTradeWhoseSecondConditionIsFalse`, `ContentionScenario.WritersOfOtherFieldsStarveNoReadOfSeveralShards`, and `tests/reproductions/trades_starve_trade_with_false_condition.py`.
+
+[Start times](../../protocol/lock-order.md) have since replaced the schedule of retries, the lock intents and the leases of the client.

@@ -1,0 +1,68 @@
+# The order of lock waits
+
+## Problem
+
+A retry had no priority, and deadlocks were avoided by an order of shards that the decider could violate. Six mechanisms made up for that: timed lock intents, precedence, chains of prepares,
+the client's leases, a schedule in which only every fourth retry waited, and a rank by hash in admission control. Their state lay in `RequestGate`, `WaitQueues`, `Executor` and `ShardLeader`.
+Even so, two hot records admitted one payment per seven round trips, and the loser of a contested drop waited for eight.
+
+All figures without another source are from `tandemkv-contention-model`: 5 replicas, 16 shards, 8 clients, a round trip of 1.5 ms, 200 µs per sync and no CPU time. A run is deterministic, so each is one run.
+
+## Options
+
+A transaction keeps the time of its first attempt, and queues are ordered by it. The options differ in how a cycle ends.
+
+| A cycle ends when | `trade`, 100 players: rate; p99 | `pay_guilds`: rate; `conflict` |
+|---|---|---|
+| The old mechanisms (`7224ec40`) | 3,383/s; 308 ms | 100/s; 63% |
+| The older cancels the younger through T4, and the younger waits without a limit. This is classic wound-wait (`--mutation T7_wound_cancels T7_wait_without_limit`) | 3,809/s; 106 ms | 385/s; 23% |
+| The younger gives up after 20 ms. This is wait-die with a delay (`--mutation T7_never_wound`) | 2,620/s; 800 ms | 236/s; 33% |
+| A wound makes the younger give up only if it waits for an older one, and the limit remains (chosen) | 3,901/s; 123 ms | 479/s; none |
+
+The last three rows precede the last two steps of the table on hot records. `trade` draws its partner from a Zipf distribution, and `pay_guilds` pays into one treasury and one of 20 guilds.
+
+Classic wound-wait has the best tail on trades. It was not chosen because it cancels holders that are in no cycle, would have to override the deferrals of slow transactions (T10), and cannot end a cycle with
+a lock of unknown age: that of an earlier leader, or of a client of 0.3.3. The limit ends all of those locally, also on nodes of 0.3.3, which already know that field.
+
+## Two hot records
+
+| Step (`pay_two`: 500 players with keys) | Payments/s |
+|---|---|
+| Before: one record queued, then the other prepares, then the decider. 71% of the replies were `conflict` | 90 |
+| A parallel transaction whose other parts follow a notice (T12), and leaders that collect the votes. The decision went to the node's own address, which cost the half round trip that it had saved | 300 |
+| That decision runs as a local waiter | 334 |
+| The other parts skip the witnesses. Their fast votes had left their commits to the batch window | 394 |
+
+With the client's decision a lock lasts two round trips and a sync, so 333/s, one payment per two round trips, needs the leaders. Sending all parts at once was not built:
+each waiting payment would keep its player's record locked for the whole queue, which is longer than `lock_timeout`.
+
+## Results
+
+| Workload | Before | After |
+|---|---|---|
+| Drop with four contenders, no key: the loser's p50; p99 | 11.5; 12.7 ms | 4.4; 6.4 ms |
+| The same with keys | 21.0; 25.8 ms | 7.9; 9.7 ms |
+| Hot auction with a named decider | 77,280/s | 77,280/s |
+| Hot item with keys (`pay_one`), 8 and 250 clients | 54,246 and 54,687/s | 69,768 and 68,927/s |
+| Trades of 500 players with keys and pauses: p50; p99 | 7.4; 18.9 ms | 1.9; 7.8 ms |
+
+The rows with keys include the gain of keys without a round of clocks (X8), which came between the runs. With the last step, `pay_guilds` reaches 689/s.
+
+Losing a drop does not take one round trip. A simultaneous loser waits for the winner's decision, and its failure must then commit behind it: about 1.6 round trips more than the winner needs.
+With a key, the failure is stored by a further write (I3).
+
+## What was removed, and what was not
+
+The lock intents, the client's leases, the retry schedule and the reaction to a blocked part are gone, and the chains became a queue by age. One rule replaces the intents: a part that is not queued waits for one older lock, and fails at the second.
+The losers of a drop then need no retry, while clients still learn of a hot record.
+
+Precedence remains, as the order of the queue. The rank in admission control concerns memory for replies, and remains too. Nodes still serve the leases and the report of a blocked part, for clients of 0.3.3.
+T8 still inverts a condition so that the highest shard decides, which nodes of 0.3.3 need.
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| Wounds make a limit after the notice unnecessary | A leading prepare then met a lock of an outage. Its transaction kept the other hot record for 0.85 s, since all waiters there were younger |
+| Any waiter should wound | Reads then sent a message per tick for each lock of an outage, and no cycle needed them |
+| A plain request can take the leader's time as its start time | Not built. A client with a late clock would pass it for as long as it is late, so it precedes by arrival |
