@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Restarts one node beside thousands of clients, each of which sends one request a second.
 
-Prints how soon the node has its clients and its leaderships back, and its memory per client.
+Prints how soon the node has its clients and its leaderships back, and its memory.
 Further arguments go to tandemkv-bench. Exits with 1 if a request fails after the warm-up.
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import json
 import math
@@ -14,7 +15,6 @@ import select
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import harness
 import monitored_cluster
@@ -38,15 +38,6 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     return parser.parse_known_args()
 
 
-def read_anonymous_kibibytes(process_id: int) -> int:
-    return int(Path(f"/proc/{process_id}/status").read_text().split("RssAnon:")[1].split()[0])
-
-
-def read_cpu_seconds(process_id: int) -> float:
-    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def read_node_metrics(cluster: harness.LocalCluster) -> dict[str, float]:
     return monitored_cluster.read_metrics(cluster)[NODE_ID - 1]
 
@@ -62,15 +53,19 @@ def restart_node(cluster: harness.LocalCluster, cores: list[int]) -> None:
     os.close(descriptor)
     time.sleep(1)
     start_time = time.time()
-    with harness.restrict_cores(cores):
-        cluster.start_nodes()
-    while time.time() < end_time - 1:
-        time.sleep(-(time.time() - start_time) % 1)
-        metrics = read_node_metrics(cluster)
-        print(f"{time.time() - start_time:4.1f} s: {metrics['connections']:.0f} connections,"
-              f" {metrics['leaders']:.0f} leaders,"
-              f" {read_anonymous_kibibytes(cluster.get_process_id(NODE_ID)) // 1024} MiB,"
-              f" {read_cpu_seconds(cluster.get_process_id(NODE_ID)):.1f} s of CPU")
+    with harness.restrict_cores(cores), concurrent.futures.ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_nodes)
+        while time.time() < end_time - 1:
+            time.sleep(-(time.time() - start_time) % 1)
+            with contextlib.suppress(OSError):  # The node does not listen yet.
+                metrics = read_node_metrics(cluster)
+                print(f"{time.time() - start_time:4.1f} s:",
+                      f"{metrics['connections']:.0f} connections,",
+                      f"{metrics.get('datagram_streams', 0):.0f} over UDP,",
+                      f"{metrics['leaders']:.0f} leaders,",
+                      f"{metrics['resident_bytes'] / 2**20:.0f} MiB,",
+                      f"{metrics['cpu_seconds_total']:.1f} s of CPU")
+        start.result()
 
 
 def main() -> int:
@@ -99,6 +94,7 @@ def main() -> int:
             [command[0], "merge", *results, "--json"], accepted_statuses=(0, 1)))
     print(f"{harness.format_summary(report)}  violations {report['violation_count']}"
           f"  generator delay p99 {report['generator_delay_p99_us']} us")
+    print("errors:", report["errors"])
     return 1 if report["failed_operation_count"] or report["violation_count"] else 0
 
 

@@ -37,3 +37,25 @@ Encrypting 128 bytes with one of 20,000 random keys, one run each:
 | An EVP context per key | 972 | 939 | 1,167 |
 | One EVP context, with a key schedule per message | 625 | 675 | 32 |
 | The same through the provider's functions (chosen) | 426 | 439 | 32 |
+
+## Tickets
+
+The steps above were not enough. With P-384 a handshake costs the node 4 ms, so 17,000 clients need 70 s of CPU time wherever it runs. On four cores that three nodes shared, the restarted node
+took 31 s and 2.7 cores, and starved the other two: 4,239 requests failed. Nice values do not act between sessions or cgroups, so the threads are now limited to half of the cores.
+
+| Option | Verdict |
+|---|---|
+| OpenSSL's session tickets | They keep the P-384 exchange, and parse the certificate again |
+| `psk_ke`, without an exchange | No forward secrecy, and OpenSSL 3.0's client still generates a P-384 key |
+| Ignoring the machine's order of groups | It overrides a policy for every connection, and keeps three signature operations and the parsing of a certificate |
+| Noise on TCP too | A second protocol where TLS has the same feature |
+| An external pre-shared key with X25519 (chosen) | Standard TLS. An unknown ticket continues with certificates in the same handshake. The secret has arrived under the preferred group, and there is no ticket unless both policies permit X25519 |
+
+The first design had a file `ticket.keys`, a lifetime of 24 hours, a request frame behind the cluster version, and steps for the operator. None of them remains:
+
+- The ticket key follows from the peer's private key, whose holder has all rights anyway. It therefore rotates with the certificate, and is revoked with its authority. A forged token could name any
+  authority, so a connection also depends on the authority of the key that verified it.
+- A ticket exists only in a process that also holds the private key. A short lifetime would add renewals, and protect nothing.
+- The ticket is a message of the TLS session, which ALPN has negotiated, so it needs no cluster version.
+- A limit of ten handshakes a second per ticket would let a replay lock its owner out. A node instead remembers the ids of recent authentic Opens.
+- Streams cannot be reopened for fresh keys, so they use Noise's `REKEY` by packet number. A forked child encrypts to zeros, which covers the TLS records too, without `MADV_WIPEONFORK` pages.

@@ -100,7 +100,7 @@ class CheckedHandshake final : public StreamHandshake {
 }  // namespace
 
 std::unique_ptr<StreamHandshake> CheckedAuthenticator::start_handshake(
-    NodeId /*target*/, std::uint64_t client_stream_id) {
+    const DatagramAddress& /*address*/, NodeId /*target*/, std::uint64_t client_stream_id) {
   return std::make_unique<CheckedHandshake>(random_.draw_bits(), client_stream_id, version_);
 }
 

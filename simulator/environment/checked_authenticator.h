@@ -15,7 +15,7 @@ class CheckedAuthenticator final : public StreamAuthenticator {
  public:
   explicit CheckedAuthenticator(Random& random) : random_(random) {}
 
-  std::unique_ptr<StreamHandshake> start_handshake(NodeId target,
+  std::unique_ptr<StreamHandshake> start_handshake(const DatagramAddress& address, NodeId target,
                                                    std::uint64_t client_stream_id) override;
   std::optional<Acceptance> accept_handshake(std::uint64_t client_stream_id,
                                              std::string_view open_payload) override;

@@ -31,7 +31,10 @@ class ConnectionSet : public ConnectionTable {
 
   // Moves connection into Phase::Handshaking or out of it.
   void set_phase(TcpConnection& connection, TcpConnection::Phase phase);
-  [[nodiscard]] std::size_t get_handshake_count() const { return inbound_handshake_count_; }
+  [[nodiscard]] std::size_t get_handshake_count() const {
+    return inbound_handshake_count_ +
+           (datagram_port_ ? datagram_port_->get_endpoint().get_request_count() : 0);
+  }
 
   // Call at most once. Destruction does not call handler.
   DatagramPort& open_datagram_port(DatagramPortHandler& handler,

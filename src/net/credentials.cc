@@ -10,6 +10,7 @@
 
 #include "common/keys.h"
 #include "common/metric_list.h"
+#include "net/ticket.h"
 #include "net/tls.h"
 
 namespace tandemkv {
@@ -36,6 +37,7 @@ bool has_returned(const std::future<std::shared_ptr<const CredentialFiles>>& rea
 Credentials::Credentials(std::filesystem::path directory, WarningHandler warning_handler)
     : directory_(std::move(directory)),
       warning_handler_(std::move(warning_handler)),
+      tickets_(std::make_shared<TicketStore>()),
       rejection_log_(warning_handler_) {}
 
 Result<std::shared_ptr<Credentials>> Credentials::open_directory(
@@ -164,6 +166,11 @@ void Credentials::record_rejection(Instant now, std::string_view remote, const S
                             [&] { return fmt::format("refused {}: {}", remote, reason.message); });
 }
 
+void Credentials::record_handshake(bool has_used_ticket) {
+  const std::lock_guard lock(mutex_);
+  ++handshake_counts_[has_used_ticket ? 1 : 0];
+}
+
 std::shared_ptr<const TlsContext> Credentials::get_context() const {
   const std::lock_guard lock(mutex_);
   return context_;
@@ -199,6 +206,10 @@ void Credentials::add_metrics(MetricList& list) const {
   list.add_counter("credentials_reloads_total", "Successful reloads", reload_count_);
   list.add_counter("refused_certificates_total", "Inbound connections that failed to authenticate",
                    rejection_count_);
+  for (const std::size_t index : {0, 1}) {
+    list.add_counter("tls_handshakes_total", "Completed TLS handshakes", handshake_counts_[index],
+                     {{"proof", index == 0 ? "certificate" : "ticket"}});
+  }
 }
 
 Result<Security> load_security(const ClusterConfig& config, Role role,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
@@ -18,6 +19,7 @@
 namespace tandemkv {
 
 class MetricList;
+class TicketStore;
 class TlsContext;
 struct CredentialFiles;
 
@@ -43,8 +45,10 @@ class Credentials {
   void reload_files();
   // remote describes the other side of an inbound connection that failed to authenticate.
   void record_rejection(Instant now, std::string_view remote, const Status& reason);
+  void record_handshake(bool has_used_ticket);
 
   [[nodiscard]] std::shared_ptr<const TlsContext> get_context() const;
+  [[nodiscard]] TicketStore& get_tickets() const { return *tickets_; }
   [[nodiscard]] CredentialStatus get_status() const;
   void add_metrics(MetricList& list) const;
 
@@ -63,6 +67,7 @@ class Credentials {
 
   const std::filesystem::path directory_;
   const WarningHandler warning_handler_;
+  const std::shared_ptr<TicketStore> tickets_;
   // Guards the rest. Recursive, because the warning handler may read the metrics.
   mutable std::recursive_mutex mutex_;
   std::shared_ptr<const TlsContext> context_;
@@ -79,6 +84,7 @@ class Credentials {
   std::string reported_warning_;
   std::uint64_t reload_count_ = 0;
   std::uint64_t rejection_count_ = 0;
+  std::array<std::uint64_t, 2> handshake_counts_{};  // Indexed by has_used_ticket.
   RateLimitedLog rejection_log_;
 };
 

@@ -4,9 +4,20 @@
 #include <openssl/hmac.h>
 #include <openssl/params.h>
 #include <openssl/provider.h>
+#include <openssl/rand.h>
+#include <pthread.h>
+
+#include <algorithm>
 
 namespace tandemkv {
 namespace {
+
+// Only the single thread of a new child writes it.
+std::uint64_t process_fork_count = 0;
+
+[[gnu::constructor]] void count_forks() {
+  ::pthread_atfork(nullptr, nullptr, [] { ++process_fork_count; });
+}
 
 const char* get_cipher_name(std::size_t key_bytes) {
   return key_bytes == Secret::size ? "AES-256-GCM" : "AES-128-GCM";
@@ -20,6 +31,21 @@ std::array<OSSL_PARAM, 2> describe_tag(const char* tag) {
 
 }  // namespace
 
+Secret draw_secret() {
+  Secret result;
+  CHECK_INVARIANT(RAND_priv_bytes(result.bytes.data(), Secret::size) == 1,
+                  "cannot draw random bytes");
+  return result;
+}
+
+Secret compute_sha256(std::string_view text) {
+  Secret result;
+  CHECK_INVARIANT(EVP_Digest(text.data(), text.size(), result.bytes.data(), nullptr, EVP_sha256(),
+                             nullptr) == 1,
+                  "cannot compute SHA-256");
+  return result;
+}
+
 Secret compute_hmac(std::string_view key, std::string_view text) {
   Secret result;
   CHECK_INVARIANT(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
@@ -30,6 +56,7 @@ Secret compute_hmac(std::string_view key, std::string_view text) {
 
 AesGcm::AesGcm(std::size_t key_bytes)
     : key_bytes_(key_bytes),
+      fork_count_(process_fork_count),
       algorithm_(EVP_CIPHER_fetch(nullptr, get_cipher_name(key_bytes), nullptr)) {
   const std::string_view name = get_cipher_name(key_bytes);
   CHECK_INVARIANT(algorithm_ != nullptr, "OpenSSL has no provider of {}", name);
@@ -74,6 +101,10 @@ bool AesGcm::transform_message(std::string_view associated_data, std::string_vie
 void AesGcm::encrypt_message(const Secret& key, const Nonce& nonce,
                              std::string_view associated_data, std::string_view plaintext,
                              char* output) {
+  if (fork_count_ != process_fork_count) [[unlikely]] {
+    std::fill_n(output, plaintext.size() + tag_bytes, '\0');
+    return;
+  }
   CHECK_INVARIANT(
       start_encryption_(context_, key.bytes.data(), key_bytes_, nonce.data(), nonce.size(),
                         nullptr) == 1 &&

@@ -6,7 +6,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
+#include <cstring>
 #include <string_view>
 
 #include "net/openssl_support.h"
@@ -18,6 +18,8 @@ struct Secret {
   static constexpr std::size_t size = 32;
 
   Secret() = default;
+  // Precondition: text has size bytes.
+  explicit Secret(std::string_view text) { std::memcpy(bytes.data(), text.data(), size); }
   Secret(const Secret&) = default;
   Secret& operator=(const Secret&) = default;
   ~Secret() { OPENSSL_cleanse(bytes.data(), size); }
@@ -29,6 +31,9 @@ struct Secret {
   std::array<unsigned char, size> bytes{};
 };
 
+// From OpenSSL's generator for private values, which reseeds after a fork.
+Secret draw_secret();
+Secret compute_sha256(std::string_view text);
 // HMAC-SHA256.
 Secret compute_hmac(std::string_view key, std::string_view text);
 
@@ -36,6 +41,8 @@ Secret compute_hmac(std::string_view key, std::string_view text);
 // connections, the key schedule costs less than the cache misses of a context for each. It calls
 // the functions of OpenSSL's provider, which saves a third of the time of EVP for a short message
 // (journal/network/tls-at-scale.md). Not thread-safe.
+//
+// A forked child would repeat its parent's nonces, so there an inherited object encrypts to zeros.
 class AesGcm {
  public:
   static constexpr std::size_t tag_bytes = 16;
@@ -60,6 +67,7 @@ class AesGcm {
   bool transform_message(std::string_view associated_data, std::string_view input, char* output);
 
   const std::size_t key_bytes_;
+  const std::uint64_t fork_count_;  // Of the process, at the construction.
   const OpensslPointer<EVP_CIPHER, EVP_CIPHER_free> algorithm_;  // Keeps its provider loaded.
   void* context_ = nullptr;
   OSSL_FUNC_cipher_freectx_fn* free_context_ = nullptr;

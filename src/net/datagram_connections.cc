@@ -12,6 +12,7 @@ namespace {
 constexpr Duration open_timeout = std::chrono::milliseconds(300);
 // After a restart, a node has a queue of key exchanges, and TLS handshakes would only lengthen it.
 constexpr Duration queued_open_timeout = std::chrono::seconds(1);
+constexpr Duration ticket_timeout = std::chrono::milliseconds(500);
 constexpr Duration udp_retest_interval = std::chrono::minutes(1);
 
 Status describe_stream_end(StreamEnd reason) {
@@ -32,14 +33,14 @@ Status describe_stream_end(StreamEnd reason) {
 
 DatagramConnections::DatagramConnections(EventLoop& loop, ConnectionSet& connections,
                                          ConnectionOpener& opener, StreamReader& reader,
-                                         StreamAuthenticator* authenticator)
+                                         TicketAuthenticator* authenticator)
     : loop_(loop),
       connections_(connections),
       opener_(opener),
       reader_(reader),
       port_(connections.open_datagram_port(*this, authenticator)),
       mover_(loop, connections, opener),
-      has_authenticator_(authenticator != nullptr) {}
+      authenticator_(authenticator) {}
 
 Status DatagramConnections::start_listening(const std::string& address, StreamHandler& handler) {
   inbound_handler_ = &handler;
@@ -51,10 +52,39 @@ ConnectionId DatagramConnections::open_connection(const std::string& address, No
                                                   StreamHandler& handler) {
   return opener_.open_connection(
       address, handler, [this, target](TcpConnection& connection, const Endpoint& endpoint) {
-        const bool has_stream = open_stream(connection, endpoint, target);
-        fallback_count_ += has_stream ? 0 : 1;
-        return has_stream;
+        if (is_ticket_expected()) {
+          connection.stream_origin = std::make_unique<StreamOrigin>(endpoint);
+          waiting_connections_.emplace_back(connection.id, target);
+          return true;
+        }
+        if (authenticator_ != nullptr && authenticator_->lacks_ticket() &&
+            (connections_.find_connection(ticket_connection_) == nullptr ||
+             loop_.get_time() >= ticket_deadline_ + udp_retest_interval)) {
+          ticket_connection_ = connection.id;
+          ticket_deadline_ = loop_.get_time() + ticket_timeout;
+        }
+        return open_stream(connection, endpoint, target);
       });
+}
+
+bool DatagramConnections::is_ticket_expected() const {
+  return loop_.get_time() < ticket_deadline_ &&
+         connections_.find_connection(ticket_connection_) != nullptr &&
+         authenticator_->lacks_ticket();
+}
+
+void DatagramConnections::resume_waiting_connections() {
+  if (waiting_connections_.empty() || is_ticket_expected()) {
+    return;
+  }
+  for (const auto& [id, target] : std::exchange(waiting_connections_, {})) {
+    if (TcpConnection* const connection = connections_.find_connection(id)) {
+      if (const Endpoint endpoint = connection->stream_origin->address;
+          !open_stream(*connection, endpoint, target)) {
+        opener_.connect_socket(*connection, endpoint);
+      }
+    }
+  }
 }
 
 void DatagramConnections::add_metrics(MetricList& list) const {
@@ -69,13 +99,15 @@ bool DatagramConnections::open_stream(TcpConnection& connection, const Endpoint&
                                       NodeId target) {
   const DatagramAddress address = make_datagram_address(endpoint);
   if (is_udp_blocked() || !port_.open_socket(address)) {
+    ++fallback_count_;
     return false;
   }
   connection.datagram_endpoint = &port_.get_endpoint();
   connection.stream = port_.get_endpoint().open_stream(
       address, target, connection.id,
-      has_authenticator_ && has_opened_stream_ ? queued_open_timeout : open_timeout);
+      authenticator_ != nullptr && has_opened_stream_ ? queued_open_timeout : open_timeout);
   connection.stream_origin = std::make_unique<StreamOrigin>(endpoint);
+  fallback_count_ += connection.stream != nullptr ? 0 : 1;
   return connection.stream != nullptr;
 }
 

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "net/datagram_socket.h"
 #include "net/socket.h"
 
 namespace tandemkv {
@@ -15,8 +16,10 @@ namespace {
 constexpr std::size_t jobs_per_thread = 8;
 constexpr std::size_t max_step_input_bytes = 16 * kibibyte;
 
+// A nice value has no effect on other cgroups and sessions, so half of the cores stay free for the
+// other nodes of the machine.
 std::size_t get_thread_count(unsigned max_count) {
-  return std::clamp(std::thread::hardware_concurrency(), 1U, max_count);
+  return std::clamp(std::thread::hardware_concurrency() / 2, 1U, max_count);
 }
 
 // Leaves the input in the socket. Fails if it has ended.
@@ -52,6 +55,7 @@ HandshakeRunner::HandshakeRunner(EventLoop& loop, const Security& security,
                                  ConnectionSet& connections, const TlsRotation& rotation,
                                  std::function<void(TcpConnection&)> on_established)
     : loop_(loop),
+      credentials_(*security.credentials),
       connections_(connections),
       rotation_(rotation),
       on_established_(std::move(on_established)),
@@ -117,7 +121,9 @@ void HandshakeRunner::start_step(Queue& queue, TcpConnection& connection) {
       std::make_shared<Step>(rotation_.get_context(), std::move(connection.tls), std::move(*input));
   --queue.free_job_count;
   queue.pool.submit_job(
-      [step, is_inbound = connection.is_inbound, cipher = cipher_.get()] {
+      [step, is_inbound = connection.is_inbound, cipher = cipher_.get(),
+       &tickets = credentials_.get_tickets(),
+       endpoint = connection.is_inbound ? std::nullopt : find_remote_endpoint(connection.socket)] {
         // A program that used OpenSSL before it loaded this library still has its exit handler.
         if (OPENSSL_init_ssl(0, nullptr) != 1) {
           step->status = {ErrorCode::Unavailable, "OpenSSL was shut down"};
@@ -125,6 +131,9 @@ void HandshakeRunner::start_step(Queue& queue, TcpConnection& connection) {
         }
         if (!step->session) {
           step->session = std::make_unique<TlsSession>(step->context, is_inbound, cipher);
+          if (endpoint) {
+            step->session->use_tickets(tickets, make_datagram_address(*endpoint));
+          }
         }
         std::string_view rest = step->input;
         step->status = step->session->continue_handshake(rest, step->output);
@@ -162,6 +171,8 @@ void HandshakeRunner::finish_step(TcpConnection& connection, Step& step) {
   connections_.get_limiter().record_session(connection);
   connections_.fail_displaced_connections();
   if (connections_.find_connection(id) != nullptr && connection.tls->is_established()) {
+    credentials_.record_handshake(connection.tls->has_used_ticket());
+    connection.tls->send_ticket(connection.wire_output);
     on_established_(connection);
   }
 }

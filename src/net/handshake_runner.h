@@ -44,6 +44,7 @@ class HandshakeRunner {
   void finish_step(TcpConnection& connection, Step& step);
 
   EventLoop& loop_;
+  Credentials& credentials_;
   ConnectionSet& connections_;
   const TlsRotation& rotation_;
   const std::function<void(TcpConnection&)> on_established_;

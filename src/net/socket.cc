@@ -145,12 +145,17 @@ std::uint16_t get_local_port(const FileDescriptor& socket) {
   return ntohs(address.sin6_port);
 }
 
-std::string get_remote_host(const FileDescriptor& socket) {
+std::optional<Endpoint> find_remote_endpoint(const FileDescriptor& socket) {
   Endpoint endpoint{.address_bytes = sizeof endpoint.address};
   return ::getpeername(socket.get_number(), reinterpret_cast<sockaddr*>(&endpoint.address),
                        &endpoint.address_bytes) == 0
-             ? endpoint.format_host()
-             : "";
+             ? std::optional(endpoint)
+             : std::nullopt;
+}
+
+std::string get_remote_host(const FileDescriptor& socket) {
+  const std::optional<Endpoint> endpoint = find_remote_endpoint(socket);
+  return endpoint ? endpoint->format_host() : "";
 }
 
 void disable_send_timeout(const FileDescriptor& socket) {

@@ -37,6 +37,7 @@ Result<FileDescriptor> start_connecting(const Endpoint& endpoint);
 std::uint16_t get_local_port(const FileDescriptor& socket);
 // Returns an empty string if socket is not connected.
 std::string get_remote_host(const FileDescriptor& socket);
+std::optional<Endpoint> find_remote_endpoint(const FileDescriptor& socket);
 // Keeps the connection for as long as the other side's kernel responds, even if its process does
 // not read.
 void disable_send_timeout(const FileDescriptor& socket);

@@ -29,10 +29,11 @@ Result<std::uint16_t> TcpStreams::start_listening(const std::string& address,
 
 void TcpStreams::stop_listening() { opener_.stop_listening(); }
 
-DatagramConnections* TcpStreams::enable_datagrams(StreamAuthenticator* authenticator) {
-  return security_.credentials && authenticator == nullptr
-             ? nullptr
-             : &datagrams_.emplace(loop_, connections_, opener_, reader_, authenticator);
+DatagramConnections& TcpStreams::enable_datagrams(NodeId node_id) {
+  if (security_.credentials) {
+    authenticator_ = std::make_unique<TicketAuthenticator>(loop_, *security_.credentials, node_id);
+  }
+  return datagrams_.emplace(loop_, connections_, opener_, reader_, authenticator_.get());
 }
 
 ConnectionId TcpStreams::open_connection(const std::string& address, StreamHandler& handler) {
@@ -255,6 +256,7 @@ Instant TcpStreams::get_deadline() const {
   return reader_.has_work()
              ? Instant()
              : std::min({connections_.get_deadline(), opener_.get_deadline(),
+                         datagrams_ ? datagrams_->get_deadline() : Instant::max(),
                          writer_.get_batches().get_deadline(),
                          port != nullptr ? port->get_endpoint().get_deadline() : Instant::max()});
 }
@@ -262,6 +264,9 @@ Instant TcpStreams::get_deadline() const {
 void TcpStreams::run_deferred_work() {
   reader_.read_links();
   opener_.run_timers();
+  if (datagrams_) {
+    datagrams_->resume_waiting_connections();
+  }
   if (DatagramPort* const port = connections_.get_datagram_port()) {
     port->get_endpoint().run_timers();
   }

@@ -37,8 +37,8 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   // Not callable from a handler.
   void stop_listening();
 
-  // See TcpTransport. Returns null if the credentials need an authenticator, and it is null.
-  DatagramConnections* enable_datagrams(StreamAuthenticator* authenticator);
+  // See TcpTransport. node_id is None on a client.
+  DatagramConnections& enable_datagrams(NodeId node_id);
 
   ConnectionId open_connection(const std::string& address, StreamHandler& handler);
   void close_connection(ConnectionId id);
@@ -110,6 +110,7 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
 
   EventLoop& loop_;
   const Security security_;
+  std::unique_ptr<TicketAuthenticator> authenticator_;  // It outlives the streams of connections_.
   ConnectionSet connections_;
   ConnectionOpener opener_;
   StreamWriter writer_;

@@ -16,11 +16,11 @@ Result<std::uint16_t> TcpTransport::start_listening(const std::string& address,
   return streams_.start_listening(address, *this);
 }
 
-Status TcpTransport::accept_datagrams(const std::string& address, TransportHandler& handler,
-                                      StreamAuthenticator* authenticator) {
+Status TcpTransport::accept_datagrams(const std::string& address, NodeId node_id,
+                                      TransportHandler& handler) {
   inbound_handler_ = &handler;
-  enable_datagrams(authenticator);
-  return datagrams_ != nullptr ? datagrams_->start_listening(address, *this) : Status();
+  datagrams_ = &streams_.enable_datagrams(node_id);
+  return datagrams_->start_listening(address, *this);
 }
 
 void TcpTransport::add_metrics(MetricList& list) const {

@@ -28,14 +28,10 @@ class TcpTransport final : public Transport, private StreamHandler {
   // Call at most once. See TcpStreams::start_listening.
   Result<std::uint16_t> start_listening(const std::string& address, TransportHandler& handler);
 
-  // Call at most one of these two, once. With credentials they need an authenticator, which must
-  // outlive this object, and do nothing without one. The first makes open_client_connection prefer
-  // a datagram stream. The second accepts such streams on the UDP port of address.
-  void enable_datagrams(StreamAuthenticator* authenticator = nullptr) {
-    datagrams_ = streams_.enable_datagrams(authenticator);
-  }
-  Status accept_datagrams(const std::string& address, TransportHandler& handler,
-                          StreamAuthenticator* authenticator = nullptr);
+  // Call at most one of these two, once. The first makes open_client_connection prefer a datagram
+  // stream. The second accepts such streams for node_id on the UDP port of address.
+  void enable_datagrams() { datagrams_ = &streams_.enable_datagrams(NodeId::None); }
+  Status accept_datagrams(const std::string& address, NodeId node_id, TransportHandler& handler);
   void add_metrics(MetricList& list) const;
 
   ConnectionId open_connection(const std::string& address, TransportHandler& handler) override;

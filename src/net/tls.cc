@@ -13,6 +13,22 @@ namespace {
 constexpr std::string_view compact_protocol = "\012tandemkv/1";
 constexpr std::string_view priority_protocol = "\021tandemkv-priority";
 
+// Returns null after an error.
+SSL_SESSION* make_ticket_session(SSL* handle, const Ticket& ticket) {
+  constexpr std::array<unsigned char, 2> aes_128_gcm_sha256{0x13, 0x01};
+  OpensslPointer<SSL_SESSION, SSL_SESSION_free> session(SSL_SESSION_new());
+  const Secret key = ticket.derive_key(TicketUse::Tls);
+  return session &&
+                 SSL_SESSION_set1_master_key(session.get(), key.bytes.data(), Secret::size) == 1 &&
+                 SSL_SESSION_set_cipher(session.get(),
+                                        SSL_CIPHER_find(handle, aes_128_gcm_sha256.data())) == 1 &&
+                 SSL_SESSION_set1_id_context(session.get(), get_unsigned_bytes(compact_protocol),
+                                             compact_protocol.size()) == 1 &&
+                 SSL_SESSION_set_protocol_version(session.get(), TLS1_3_VERSION) == 1
+             ? session.release()
+             : nullptr;
+}
+
 }  // namespace
 
 // A BIO over wire_input_ and wire_output_. It saves the copy through a memory BIO in each
@@ -77,6 +93,52 @@ void TlsSession::prepare_context(SSL_CTX* context) {
   enable_certificate_proofs(context);
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
   SSL_CTX_set_keylog_callback(context, record_secret);
+  SSL_CTX_set_psk_find_session_callback(context, find_ticket);
+  // A server that verifies its clients accepts a pre-shared key only with some such context.
+  SSL_CTX_set_session_id_context(context, get_unsigned_bytes(compact_protocol),
+                                 compact_protocol.size());
+}
+
+// The ticket replaces both certificates, and its key arrived under the group that the configuration
+// prefers. So this exchange only adds forward secrecy, for which it takes the fastest group.
+void TlsSession::use_tickets(TicketStore& tickets, const DatagramAddress& address) {
+  tickets_ = &tickets;
+  address_ = address;
+  ticket_ = cipher_ != nullptr ? tickets.find_ticket(address, *context_) : nullptr;
+  if (ticket_) {
+    SSL_set_psk_use_session_callback(handle_.get(), offer_ticket);
+    SSL_set1_groups_list(handle_.get(), "X25519");
+  }
+}
+
+int TlsSession::offer_ticket(SSL* handle, const EVP_MD* /*digest*/, const unsigned char** token,
+                             std::size_t* token_bytes, SSL_SESSION** session) {
+  const Ticket& ticket = *static_cast<TlsSession*>(SSL_get_app_data(handle))->ticket_;
+  *token = get_unsigned_bytes(ticket.token);
+  *token_bytes = ticket.token.size();
+  *session = make_ticket_session(handle, ticket);
+  return 1;
+}
+
+// Without a session, the handshake continues with certificates.
+int TlsSession::find_ticket(SSL* handle, const unsigned char* token, std::size_t token_bytes,
+                            SSL_SESSION** session) {
+  auto& self = *static_cast<TlsSession*>(SSL_get_app_data(handle));
+  std::optional<Ticket> ticket =
+      self.cipher_ != nullptr
+          ? redeem_ticket(*self.context_, {reinterpret_cast<const char*>(token), token_bytes})
+          : std::nullopt;
+  self.ticket_ = ticket ? std::make_shared<Ticket>(std::move(*ticket)) : nullptr;
+  *session = self.ticket_ ? make_ticket_session(handle, *self.ticket_) : nullptr;
+  return 1;
+}
+
+bool TlsSession::send_ticket(ByteBuffer& wire_output) {
+  const std::size_t old_bytes = wire_output.get_size();
+  if (compact_) {
+    compact_->send_ticket(*context_, wire_output);
+  }
+  return wire_output.get_size() > old_bytes;
 }
 
 bool TlsSession::claims_priority(std::string_view wire_input) {
@@ -146,21 +208,18 @@ bool TlsSession::replace_context(const std::shared_ptr<const TlsContext>& contex
                       ASN1_OCTET_STRING_cmp(authority, new_authority) != 0);
   CHECK_INVARIANT(compact_ || SSL_set_SSL_CTX(handle_.get(), context->get_handle()) != nullptr,
                   "cannot allocate the certificate of a TLS session");
+  if (compact_ && context->get_identity().description != context_->get_identity().description) {
+    compact_->outdate_ticket();
+  }
   context_ = context;
   return true;
 }
 
 bool TlsSession::is_trusted_by(const TlsContext& context) const {
-  const auto is_trusted = [&](STACK_OF(X509) * chain) {
-    X509* const certificate = sk_X509_value(chain, 0);
-    return certificate != nullptr && get_certificate_rights(certificate) == rights_ &&
-           context.is_trusted(certificate, chain);
-  };
   if (compact_) {
-    return is_trusted(compact_->get_proved_chain().get()) ||
-           is_trusted(compact_->get_remote_chain().get());
+    return compact_->is_trusted_by(context);
   }
-  return is_trusted(get_proved_chain(handle_.get())) ||
+  return context.is_trusted(get_proved_chain(handle_.get()), rights_) ||
          (can_encrypt() && context.is_trusted(SSL_get0_peer_certificate(handle_.get()),
                                               SSL_get_peer_cert_chain(handle_.get())));
 }
@@ -181,8 +240,8 @@ bool TlsSession::request_certificate(ByteBuffer& wire_output) {
 }
 
 std::string TlsSession::describe_remote() const {
-  return describe_certificate(compact_ ? sk_X509_value(compact_->get_remote_chain().get(), 0)
-                                       : SSL_get0_peer_certificate(handle_.get()));
+  return compact_ ? compact_->get_remote().description
+                  : describe_certificate(SSL_get0_peer_certificate(handle_.get()));
 }
 
 bool TlsSession::has_received_close() const {
@@ -195,21 +254,40 @@ Status TlsSession::continue_handshake(std::string_view& wire_input, ByteBuffer& 
   ERR_clear_error();
   const int result = SSL_do_handshake(handle_.get());
   wire_input = wire_input_;
-  if (result != 1) {
-    return SSL_get_error(handle_.get(), result) == SSL_ERROR_WANT_READ
-               ? Status()
-               : take_error(ErrorCode::Unauthorized, "TLS handshake failed");
+  if (result == 1) {
+    return finish_handshake();
   }
-  const Rights rights = get_certificate_rights(SSL_get0_peer_certificate(handle_.get()));
+  if (SSL_get_error(handle_.get(), result) == SSL_ERROR_WANT_READ) {
+    return {};
+  }
+  Status status = take_error(ErrorCode::Unauthorized, "TLS handshake failed");
+  // The server may no longer permit the ticket's group, so only the next attempt is a verdict.
+  if (ticket_ && !is_inbound_) {
+    tickets_->remove_ticket(ticket_);
+    status.code = ErrorCode::IoError;
+  }
+  return status;
+}
+
+Status TlsSession::finish_handshake() {
+  const unsigned char* protocol = nullptr;
+  unsigned protocol_bytes = 0;
+  SSL_get0_alpn_selected(handle_.get(), &protocol, &protocol_bytes);
+  const std::shared_ptr<const Ticket> ticket = std::exchange(ticket_, nullptr);
+  has_used_ticket_ = SSL_session_reused(handle_.get()) == 1;
+  if (has_used_ticket_ && (!ticket || protocol_bytes == 0)) {
+    return {ErrorCode::Unauthorized, "only a compact session may use a ticket"};
+  }
+  RemoteIdentity remote = has_used_ticket_
+                              ? ticket->remote
+                              : context_->identify_chain(SSL_get0_verified_chain(handle_.get()));
+  const Rights rights = remote.rights;
   if (!is_inbound_ && !rights.is_peer) {
     return {ErrorCode::Unauthorized, "the server does not hold a peer certificate"};
   }
   if (rights == no_rights) {
     return {ErrorCode::Unauthorized, "the certificate names no known role"};
   }
-  const unsigned char* protocol = nullptr;
-  unsigned protocol_bytes = 0;
-  SSL_get0_alpn_selected(handle_.get(), &protocol, &protocol_bytes);
   const auto [client_secret, server_secret] = std::exchange(secrets_, {});
   if (protocol_bytes > 0) {
     if (!client_secret || !server_secret) {
@@ -218,7 +296,12 @@ Status TlsSession::continue_handshake(std::string_view& wire_input, ByteBuffer& 
     compact_.emplace(
         handle_.get(),
         TlsRecords(*cipher_, is_inbound_ ? *server_secret : *client_secret,
-                   is_inbound_ ? *client_secret : *server_secret, max_records_per_key_));
+                   is_inbound_ ? *client_secret : *server_secret, max_records_per_key_),
+        std::move(remote), [this](std::shared_ptr<const Ticket> new_ticket) {
+          if (tickets_ != nullptr) {
+            tickets_->add_ticket(address_, std::move(new_ticket));
+          }
+        });
     handle_.reset();
   }
   rights_ = rights;

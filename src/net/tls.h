@@ -27,6 +27,10 @@ class TlsSession {
   TlsSession(std::shared_ptr<const TlsContext> context, bool is_inbound, AesGcm* cipher,
              std::size_t max_records_per_key = 1 << 24);
 
+  // For an outbound session, before its handshake: it offers a ticket of tickets, and adds those
+  // that it receives. tickets must outlive the session, and address is the key for TicketStore.
+  void use_tickets(TicketStore& tickets, const DatagramAddress& address);
+
   // Adds the callbacks that sessions need to a new context.
   static void prepare_context(SSL_CTX* context);
   // Whether the start of a ClientHello says that it is a peer's or an operator's. That is no proof.
@@ -52,6 +56,10 @@ class TlsSession {
   // Returns false if the client does not support that. Precondition: the session is inbound.
   bool request_certificate(ByteBuffer& wire_output);
 
+  // Sends the client a ticket if it has none of the present key. Returns whether it added output.
+  bool send_ticket(ByteBuffer& wire_output);
+
+  [[nodiscard]] bool has_used_ticket() const { return has_used_ticket_; }
   [[nodiscard]] bool has_received_close() const;
   [[nodiscard]] bool is_established() const { return is_established_; }
   // False during the handshake, and while a part of a requested certificate is still to arrive.
@@ -75,6 +83,11 @@ class TlsSession {
                              unsigned char* selection_bytes, const unsigned char* offers,
                              unsigned offer_bytes, void* argument);
   static void record_secret(const SSL* handle, const char* line);
+  static int offer_ticket(SSL* handle, const EVP_MD* digest, const unsigned char** token,
+                          std::size_t* token_bytes, SSL_SESSION** session);
+  static int find_ticket(SSL* handle, const unsigned char* token, std::size_t token_bytes,
+                         SSL_SESSION** session);
+  Status finish_handshake();
   Status take_error(ErrorCode code, std::string_view action);
 
   // Exactly one of these two is set.
@@ -84,7 +97,11 @@ class TlsSession {
   AesGcm* const cipher_;
   // The first traffic secrets of the client and of the server, until the handshake has ended.
   std::array<std::optional<Secret>, 2> secrets_;
+  std::shared_ptr<const Ticket> ticket_;  // The offered one, until the handshake has ended.
+  TicketStore* tickets_ = nullptr;
+  DatagramAddress address_;
   const bool is_inbound_;
+  bool has_used_ticket_ = false;
   const std::size_t max_records_per_key_;
   std::size_t record_count_ = 0;       // Sent with the current key.
   std::string_view wire_input_;        // Set during a call.

@@ -3,20 +3,33 @@
 #include <utility>
 
 namespace tandemkv {
+namespace {
 
-CompactTlsSession::CompactTlsSession(SSL* handle, TlsRecords records)
+// Both handshakes with a ticket use X25519, so the OpenSSL configuration of each side must allow
+// it.
+bool permits_x25519(SSL* handle) {
+  for (long index = SSL_get_shared_group(handle, -1); index-- > 0;) {
+    if (SSL_get_shared_group(handle, index) == NID_X25519) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+CompactTlsSession::CompactTlsSession(SSL* handle, TlsRecords records, RemoteIdentity remote,
+                                     std::function<void(std::shared_ptr<const Ticket>)> add_ticket)
     : records_(std::move(records)),
       is_server_(SSL_is_server(handle) == 1),
+      issues_tickets_(is_server_ && permits_x25519(handle)),
+      needs_ticket_(issues_tickets_ && SSL_session_reused(handle) == 0),
       proof_secret_(export_proof_secret(handle)),
-      remote_chain_(
-          encode_chain(SSL_get0_peer_certificate(handle), SSL_get_peer_cert_chain(handle))) {}
+      remote_(std::move(remote)),
+      add_ticket_(std::move(add_ticket)) {}
 
 std::size_t CompactTlsSession::count_memory_bytes() const {
-  std::size_t byte_count = sizeof *this;
-  for (const std::string& certificate : remote_chain_) {
-    byte_count += sizeof(std::string) + certificate.capacity();
-  }
-  return byte_count;
+  return remote_.description.capacity() + remote_.authorities.capacity() * sizeof(Fingerprint);
 }
 
 Status CompactTlsSession::decrypt_input(const TlsContext& context, std::string_view wire_input,
@@ -29,10 +42,29 @@ Status CompactTlsSession::decrypt_input(const TlsContext& context, std::string_v
       --unanswered_count_;
       return accept_answer(context, body, wire_output);
     }
+    if (type == SSL3_MT_NEWSESSION_TICKET && !is_server_) {
+      if (auto ticket = accept_ticket(body, remote_); ticket) {
+        add_ticket_(std::move(ticket));
+      }
+      return Status();
+    }
     return make_error(ErrorCode::IoError, "the TLS session ended: message type {} is unexpected",
                       type);
   };
   return records_.decrypt_input(wire_input, plaintext, std::cref(handle_message));
+}
+
+void CompactTlsSession::send_ticket(const TlsContext& context, ByteBuffer& wire_output) {
+  if (std::exchange(needs_ticket_, false)) {
+    if (const std::string message = issue_ticket(context, remote_); !message.empty()) {
+      records_.send_message(SSL3_MT_NEWSESSION_TICKET, message, wire_output);
+    }
+  }
+}
+
+bool CompactTlsSession::is_trusted_by(const TlsContext& context) const {
+  return context.is_trusted(remote_) ||
+         context.is_trusted(decode_chain(untrusted_chain_).get(), remote_.rights);
 }
 
 bool CompactTlsSession::request_certificate(const TlsContext& context, ByteBuffer& wire_output) {
@@ -42,11 +74,28 @@ bool CompactTlsSession::request_certificate(const TlsContext& context, ByteBuffe
       make_proof(context.get_handle(), proof_secret_, /*is_from_server=*/true), wire_output);
 }
 
-// An invalid proof is ignored, so the certificate of the handshake still applies.
+Status CompactTlsSession::replace_remote(const TlsContext& context, const CertificateChain& chain) {
+  Result<RemoteIdentity> identity =
+      chain ? context.verify_chain(chain.get(), /*is_of_server=*/!is_server_)
+            : Status{ErrorCode::Unauthorized, "its proof is invalid"};
+  if (!identity.is_ok()) {
+    return identity.get_status();
+  }
+  // The owner of a connection reads its rights once.
+  if (identity->rights != remote_.rights) {
+    return {ErrorCode::Unauthorized, "it has another role"};
+  }
+  remote_ = std::move(*identity);
+  untrusted_chain_.clear();
+  return {};
+}
+
+// An invalid proof is ignored, so the earlier certificate still applies.
 Status CompactTlsSession::answer_request(const TlsContext& context, std::string_view proof,
                                          ByteBuffer& wire_output) {
-  if (const CertificateChain chain = verify_proof(proof, proof_secret_, /*is_from_server=*/true)) {
-    proved_chain_ = encode_chain(sk_X509_value(chain.get(), 0), chain.get());
+  if (const CertificateChain chain = verify_proof(proof, proof_secret_, /*is_from_server=*/true);
+      chain && !replace_remote(context, chain).is_ok()) {
+    untrusted_chain_ = encode_chain(sk_X509_value(chain.get(), 0), chain.get());
   }
   if (!records_.send_message(
           SSL3_MT_CERTIFICATE,
@@ -58,22 +107,14 @@ Status CompactTlsSession::answer_request(const TlsContext& context, std::string_
 
 Status CompactTlsSession::accept_answer(const TlsContext& context, std::string_view proof,
                                         ByteBuffer& wire_output) {
-  const CertificateChain chain = verify_proof(proof, proof_secret_, /*is_from_server=*/false);
-  X509* const certificate = sk_X509_value(chain.get(), 0);
-  int result =
-      chain ? context.verify_client(certificate, chain.get()) : X509_V_ERR_CERT_SIGNATURE_FAILURE;
-  // The owner of a connection reads its rights once.
-  if (result == X509_V_OK &&
-      get_certificate_rights(certificate) !=
-          get_certificate_rights(sk_X509_value(get_remote_chain().get(), 0))) {
-    result = X509_V_ERR_INVALID_PURPOSE;
-  }
-  if (result != X509_V_OK) {
+  if (const Status status =
+          replace_remote(context, verify_proof(proof, proof_secret_, /*is_from_server=*/false));
+      !status.is_ok()) {
     records_.send_fatal_alert(SSL_AD_BAD_CERTIFICATE, wire_output);
-    return make_error(ErrorCode::Unauthorized, "the TLS session ended (the other side's: {})",
-                      X509_verify_cert_error_string(result));
+    return make_error(status.code, "the TLS session ended (the other side's: {})", status.message);
   }
-  remote_chain_ = encode_chain(certificate, chain.get());
+  outdate_ticket();
+  send_ticket(context, wire_output);
   return {};
 }
 

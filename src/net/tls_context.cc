@@ -39,6 +39,30 @@ std::int64_t get_end_time(const X509* certificate) {
   return ::timegm(&time);
 }
 
+Fingerprint get_fingerprint(const X509* certificate) {
+  const ASN1_BIT_STRING* const key = X509_get0_pubkey_bitstr(certificate);
+  return Fingerprint(compute_sha256({reinterpret_cast<const char*>(ASN1_STRING_get0_data(key)),
+                                     static_cast<std::size_t>(ASN1_STRING_length(key))})
+                         .get_view());
+}
+
+RemoteIdentity identify_certificate(const X509* certificate) {
+  return {get_certificate_rights(certificate), get_end_time(certificate),
+          describe_certificate(certificate)};
+}
+
+// It covers the certificate, since another authority may certify the same key.
+Secret derive_ticket_key(SSL_CTX* handle) {
+  unsigned char* key = nullptr;
+  const int key_bytes = i2d_PrivateKey(SSL_CTX_get0_privatekey(handle), &key);
+  CHECK_INVARIANT(key_bytes > 0, "cannot encode the key of tls.key");
+  const Secret ticket_key = compute_hmac(
+      {reinterpret_cast<const char*>(key), static_cast<std::size_t>(key_bytes)},
+      "TandemKV ticket key " + encode_chain(SSL_CTX_get0_certificate(handle), nullptr).front());
+  OPENSSL_clear_free(key, key_bytes);
+  return ticket_key;
+}
+
 // Whether certificate has every alternative name of previous_certificate.
 bool has_all_names(const X509* certificate, const X509* previous_certificate) {
   const auto get_names = [](const X509* source) {
@@ -87,9 +111,11 @@ std::vector<CertificatePointer> parse_certificates(std::string_view text) {
   return certificates;
 }
 
-bool add_authorities(SSL_CTX* handle, std::string_view text) {
+bool add_authorities(SSL_CTX* handle, std::string_view text,
+                     std::vector<Fingerprint>& fingerprints) {
   const std::vector<CertificatePointer> authorities = parse_certificates(text);
   return !authorities.empty() && std::ranges::all_of(authorities, [&](const auto& authority) {
+    fingerprints.push_back(get_fingerprint(authority.get()));
     return X509_STORE_add_cert(SSL_CTX_get_cert_store(handle), authority.get()) == 1;
   });
 }
@@ -167,7 +193,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::load_files(const Credentia
   auto context = std::make_shared<TlsContext>();
   context->handle_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* handle = context->handle_.get();
-  if (handle == nullptr || !add_authorities(handle, files.authorities)) {
+  if (handle == nullptr || !add_authorities(handle, files.authorities, context->authorities_)) {
     return make_load_error(files.directory / "ca.crt");
   }
   if (!use_certificates(handle, files.certificates)) {
@@ -212,16 +238,52 @@ TlsContext::Verification TlsContext::build_chain(X509* certificate,
   return verification;
 }
 
-int TlsContext::verify_client(X509* certificate, STACK_OF(X509) * intermediates) const {
-  const Verification verification = start_verification(certificate, intermediates);
-  X509_STORE_CTX_set_default(verification.get(), "ssl_client");
+void RemoteIdentity::add_authorities(const RemoteIdentity& other) {
+  for (const Fingerprint& authority : other.authorities) {
+    if (std::ranges::count(authorities, authority) == 0) {
+      authorities.push_back(authority);
+    }
+  }
+}
+
+RemoteIdentity TlsContext::identify_chain(STACK_OF(X509) * verified_chain) const {
+  RemoteIdentity identity = identify_certificate(sk_X509_value(verified_chain, 0));
+  for (int index = 0; index < sk_X509_num(verified_chain); ++index) {
+    const X509* const certificate = sk_X509_value(verified_chain, index);
+    identity.expiry_time = std::min(identity.expiry_time, get_end_time(certificate));
+    if (Fingerprint fingerprint = get_fingerprint(certificate); has_authorities({fingerprint})) {
+      identity.authorities.push_back(std::move(fingerprint));
+    }
+  }
+  return identity;
+}
+
+Result<RemoteIdentity> TlsContext::verify_chain(STACK_OF(X509) * chain, bool is_of_server) const {
+  const Verification verification = start_verification(sk_X509_value(chain, 0), chain);
+  X509_STORE_CTX_set_default(verification.get(), is_of_server ? "ssl_server" : "ssl_client");
   X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(verification.get()),
                                    SSL_CTX_get_security_level(get_handle()));
-  if (X509_verify_cert(verification.get()) == 1) {
-    return X509_V_OK;
+  if (X509_verify_cert(verification.get()) != 1) {
+    ERR_clear_error();
+    return Status{ErrorCode::Unauthorized,
+                  X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get()))};
   }
-  ERR_clear_error();
-  return std::max(X509_STORE_CTX_get_error(verification.get()), X509_V_ERR_UNSPECIFIED);
+  return identify_chain(X509_STORE_CTX_get0_chain(verification.get()));
+}
+
+bool TlsContext::has_authorities(const std::vector<Fingerprint>& authorities) const {
+  return std::ranges::all_of(authorities, [&](const Fingerprint& authority) {
+    return std::ranges::count(authorities_, authority) != 0;
+  });
+}
+
+bool TlsContext::is_trusted(const RemoteIdentity& identity) const {
+  return !identity.authorities.empty() && has_authorities(identity.authorities);
+}
+
+bool TlsContext::is_trusted(STACK_OF(X509) * chain, Rights rights) const {
+  X509* const certificate = sk_X509_value(chain, 0);
+  return is_trusted(certificate, chain) && get_certificate_rights(certificate) == rights;
 }
 
 bool TlsContext::is_trusted(X509* certificate, STACK_OF(X509) * intermediates) const {
@@ -232,14 +294,11 @@ void TlsContext::inspect_certificate() {
   X509* certificate = SSL_CTX_get0_certificate(get_handle());
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(get_handle(), &intermediates);
-  rights_ = get_certificate_rights(certificate);
-  expiry_time_ = get_end_time(certificate);
-  if (const Verification verification = build_chain(certificate, intermediates)) {
-    trusts_own_certificate_ = true;
-    const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verification.get());
-    for (int index = 0; index < sk_X509_num(chain); ++index) {
-      expiry_time_ = std::min(expiry_time_, get_end_time(sk_X509_value(chain, index)));
-    }
+  const Verification verification = build_chain(certificate, intermediates);
+  identity_ = verification ? identify_chain(X509_STORE_CTX_get0_chain(verification.get()))
+                           : identify_certificate(certificate);
+  if (verification && identity_.rights.is_peer) {
+    ticket_key_ = derive_ticket_key(get_handle());
   }
 }
 
@@ -248,10 +307,10 @@ Status TlsContext::check_replacement(const TlsContext& previous) const {
   if (X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0) {
     return {ErrorCode::Unauthorized, "tls.crt is not valid yet"};
   }
-  if (previous.trusts_own_certificate_ && !trusts_own_certificate_) {
+  if (previous.is_trusted(previous.identity_) && !is_trusted(identity_)) {
     return {ErrorCode::Unauthorized, "ca.crt lacks the authority that issued tls.crt"};
   }
-  if (rights_ != previous.rights_) {
+  if (get_rights() != previous.get_rights()) {
     return {ErrorCode::Unauthorized, "tls.crt has another role than the certificate in use"};
   }
   if (get_subject_entry(certificate, NID_organizationalUnitName) == get_role_name(Role::Gateway) &&

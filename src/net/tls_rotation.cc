@@ -77,8 +77,10 @@ TcpConnection* TlsRotation::find_open_connection(ConnectionId id) const {
 
 TlsRotation::Action TlsRotation::check_connection(TcpConnection& connection, Instant now) {
   if (connection.tls->is_trusted_by(*context_)) {
-    return connection.tls->has_unproved_certificate() &&
-                   connection.tls->request_certificate(connection.wire_output)
+    // The answer to a request gets a ticket too.
+    return (connection.tls->has_unproved_certificate()
+                ? connection.tls->request_certificate(connection.wire_output)
+                : connection.tls->send_ticket(connection.wire_output))
                ? Action{&connection}
                : Action{};
   }

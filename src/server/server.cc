@@ -265,9 +265,10 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     loop.run_iteration();
   }
   // First, since a client that finds only the TCP port open keeps that connection.
-  if (const Status status = config.settings.datagram_clients
-                                ? transport.accept_datagrams(address, (*node)->get_connections())
-                                : Status();
+  if (const Status status =
+          config.settings.datagram_clients
+              ? transport.accept_datagrams(address, options.node_id, (*node)->get_connections())
+              : Status();
       !status.is_ok()) {
     spdlog::warn("clients will use TCP: {}: {}", address, status.message);
   }

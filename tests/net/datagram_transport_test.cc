@@ -31,7 +31,7 @@ class DatagramTransportTest : public testing::Test {
   void start_server(const std::string& host = "127.0.0.1") {
     do {
       listen_on_tcp(host);
-    } while (!server_->accept_datagrams(get_address(host), server_handler_).is_ok());
+    } while (!server_->accept_datagrams(get_address(host), NodeId{1}, server_handler_).is_ok());
   }
   void listen_on_tcp(const std::string& host = "127.0.0.1") {
     server_.emplace(loop_, Security{.is_network_trusted = true}, &budget_);

@@ -210,8 +210,11 @@ def run_redis_load(gateway, credentials, file_lock, stop_event):
     return count
 
 
-def test_replaces_the_authority_and_a_timeout_under_load_without_a_failed_request(tmp_path):
+@pytest.mark.parametrize("uses_datagrams", ["false", "true"])
+def test_replaces_the_authority_and_a_timeout_under_load_without_a_failed_request(
+        tmp_path, uses_datagrams):
     with run_cluster("--nodes", "3", "--shards", "6", "--tls",
+                     "--set", f"settings.datagram_clients={uses_datagrams}",
                      "--set", "settings.leader_return_delay=1h") as cluster:
         addresses = enable_metrics(cluster)
         credentials = cluster.directory / "credentials"
@@ -259,7 +262,10 @@ def test_replaces_the_authority_and_a_timeout_under_load_without_a_failed_reques
             print("round_counts", round_counts)
             assert min(round_counts) > 0
             assert cluster.run_client_command("config", "get", "failure_timeout") == '"1s"\n'
-            assert get_values("client_connection_failures_total") == [0, 0]
+            # Each stream of the old authority closes once. The client's first connection is TCP.
+            gateway_failure_count, failure_count = get_values("client_connection_failures_total")
+            assert gateway_failure_count == 0
+            assert failure_count <= (2 if uses_datagrams == "true" else 0)
             assert '"tandemkv peer"' not in "".join(
                 line for line in read_logs(cluster).splitlines() if "refused" in line)
 

@@ -52,7 +52,8 @@ const DatagramStream* DatagramEndpoint::open_stream(const DatagramAddress& addre
   Slot& slot = allocate_slot(/*is_inbound=*/false, address, timeout);
   Handshake& handshake = *slot.handshake;
   if (authenticator_ != nullptr) {
-    handshake.keys = authenticator_->start_handshake(target, to_integer(slot.stream.get_id()));
+    handshake.keys =
+        authenticator_->start_handshake(address, target, to_integer(slot.stream.get_id()));
     if (!handshake.keys) {
       free_slot(slot);
       return nullptr;

@@ -88,6 +88,8 @@ class DatagramEndpoint {
   void finish_iteration();
   [[nodiscard]] Instant get_deadline() const;
 
+  // The Opens that wait for their key exchange.
+  [[nodiscard]] std::size_t get_request_count() const { return requested_ids_.size(); }
   [[nodiscard]] const DatagramCounters& get_counters() const { return context_.counters; }
 
  private:

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "common/types.h"
+#include "net/datagram/packet.h"
 #include "net/transport.h"
 
 namespace tandemkv {
@@ -63,7 +64,8 @@ class StreamAuthenticator {
 
   // On a client. Returns null if it has no valid ticket, and the connection then uses TCP.
   // client_stream_id is random, and the header of each packet of the stream has it.
-  virtual std::unique_ptr<StreamHandshake> start_handshake(NodeId target,
+  virtual std::unique_ptr<StreamHandshake> start_handshake(const DatagramAddress& address,
+                                                           NodeId target,
                                                            std::uint64_t client_stream_id) = 0;
   // On a node, at most once per iteration of its loop, and not for a repeated Open. If it returns
   // nothing, the client gets a Reset and uses TCP.
