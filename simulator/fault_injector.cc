@@ -271,6 +271,23 @@ void FaultInjector::disturb_clock() {
     const Duration offset = random_.draw_duration(1ms, 100000h);
     process.set_wall_clock_offset(random_.draw_boolean(0.5) ? offset : -offset);
   }
+  move_clients_with_wrong_clocks();
+}
+
+// X9 promises nothing if the clocks of two machines, the client's and the leader's, are behind.
+void FaultInjector::move_clients_with_wrong_clocks() {
+  std::vector<MachineId> machines;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.get_process().has_had_clock_fault()) {
+      machines.push_back(node.get_process().get_machine_id());
+    }
+  }
+  for (SimulatedClient* client : workload_.get_clients()) {
+    if (Process& process = client->get_process();
+        process.has_had_clock_fault() && !machines.empty()) {
+      process.set_machine_id(machines.size() == 1 ? machines.front() : MachineId::Unknown);
+    }
+  }
 }
 
 void FaultInjector::slow_down_disk() {

@@ -51,6 +51,7 @@ class FaultInjector {
   void shut_down_node();
   void disturb_network();
   void disturb_clock();
+  void move_clients_with_wrong_clocks();
   void slow_down_disk();
   void impair_node();
   void fail_disk();

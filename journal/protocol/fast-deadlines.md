@@ -51,3 +51,52 @@ too. At first it had only the time to live, and an import then kept any present 
 existing test that edits an exported outcome.
 
 **Reads.** Reads and conditions count an unassigned deadline from the present, and so keep their round.
+
+## X9: the client's clock is the second opinion
+
+A causal request carries an upper bound of its submission time, which the client counts from an
+anchor that a clock quorum has confirmed. The leader skips the round if that bound is not beyond its
+own time, and executes at its own time. A wrong client alone can only cause rounds, and a wrong leader
+alone is noticed. Both must be behind, which is the exception that the impossibility above requires.
+
+| Option | Result |
+|---|---|
+| A lease on the clock quorum alone | Unsound: the suspended leader's lease stands still too. Mutation `X9_lease_on_clock_quorum` |
+| Execute at the client's time | Unsound: one wrong client expires locks. `X9_execute_at_client_time` |
+| Trust a client on the leader's machine | Unsound: one suspension stops both clocks. `X9_trust_own_machine` |
+| The anchor is the bound at the arrival, or the present bound less the wait | Each alone is too low for one fault of the leader: a suspension, or a fast clock. `X9_anchor_from_arrival_bound`, `X9_anchor_from_wait` |
+| The client uses the time that its loop has cached | Unsound: a paused thread sends a bound from before the submission. `X9_use_cached_client_time` |
+| Hold causal writes until a round confirms them | Sound, and narrows the exception to reads and lost writes. Every commit would wait for a round, and a brief suspension would discard acknowledged writes |
+| The machine's id in the Hello (the design) | Needs state per connection in the shards. Three bytes beside the bound need none, and only a client with an anchor sends them |
+| Renew by an ordinary request, with a round | 2,000 clients would cause 1,000 rounds a second, and the wait would count as the node's input queue. `ReadTime` waits for the periodic heartbeats instead: two packets per client in 2 s |
+
+A client that never meets a deadline gets no anchor, and sends nothing new.
+
+## X5 with stamps: not adopted
+
+The prototype also made a strong write fast if it only *finds* deadlines, such as a purchase that
+requires a login lock. [Its patch](fast-deadlines-prototype.patch) applies to commit `3fa47af`, and has
+the first forms of X8 and X9 too, which it calls X7.
+
+1. The write may be fast if its client's bound passes, and every deadline is more than 1 s away.
+2. A witness stamps its record with the larger of its own upper bound and the client's.
+3. The client completes early only if **all** replicas have stamps before the first deadline.
+4. A replay takes the `(f+1)`-th lowest stamp as the record's time, which includes a correct clock.
+5. The leader *holds* the entry, and all later ones, from its WAL and its followers until a round confirms the time. After twice `failure_timeout` it resigns and discards them.
+
+Medians in ms from `tandemkv-latency-model --rate 200`, with round trips of 2 ms and syncs of 0.2 ms:
+
+| Workload | Release 0.3.3 | Prototype |
+|---|---|---|
+| Plain strong write | 2.28 | 2.28 |
+| Keyed purchase | 6.31 | 2.28 |
+| Keyed trade | 6.32 | 2.28 |
+| Guarded strong write | 6.32 | 2.29 |
+| Guarded keyed trade | 6.32 | 2.29 |
+| Causal read or renewal of a lock | 4.07 | 2.04 |
+
+Without the hold, the witnesses refuse but a suspended leader's entry commits anyway. With four of
+five stamps, as in 0.2, two suspended witnesses reach the replay threshold and revive a lock.
+
+It would weaken what strong requests promise, be slow whenever one replica is down, and put held
+entries into Raft. A fencing token without a deadline gives guarded writes the same 2.28 ms with none of that.

@@ -29,7 +29,7 @@ constexpr std::array request_names = {
     "Witness",    "Probe",       "Flush",      "Cancel",
     "Prepare",    "Commit",      "Abort",      "ConfirmRelease",
     "Discard",    "CloseClient", "Subscribe",  "DeferCancellation",
-    "Fence"};
+    "Fence",      "ReadTime"};
 constexpr std::array reply_names = {
     "Executed",   "Fast",     "Committed",   "Cancelled",  "Forgotten",        "Expired",
     "RolledBack", "Invalid",  "NotLeader",   "Overloaded", "TimedOut",         "Interrupted",

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "common/keys.h"
+
 namespace tandemkv::simulator {
 namespace {
 
@@ -19,6 +21,7 @@ constexpr Duration max_sleep_time = 1h;
 Process::Process(Scheduler& scheduler, std::string name)
     : scheduler_(scheduler),
       name_(std::move(name)),
+      machine_id_(static_cast<MachineId>(hash_bytes(name_) % max_machine_id + 1)),
       clock_origin_(scheduler.get_random().draw_duration(1s, 1000h)),
       true_origin_(scheduler.get_time()),
       boot_time_(initial_wall_time + (true_origin_ - clock_origin_)) {}

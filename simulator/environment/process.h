@@ -23,6 +23,9 @@ class Process final : public Clock {
   [[nodiscard]] Instant get_time() const override;
   [[nodiscard]] Duration get_wall_time() const override;
   void refresh_time() const override { cached_time_.reset(); }
+  [[nodiscard]] MachineId get_machine_id() const override { return machine_id_; }
+  // Initially, it follows from the name.
+  void set_machine_id(MachineId id) { machine_id_ = id; }
   // Both clocks advance by rate_percent for each 100 units of true time. 0 stops them.
   void set_clock_rate(std::int64_t rate_percent);
   // As a reboot does. The wall clock keeps its value.
@@ -62,6 +65,7 @@ class Process final : public Clock {
 
   Scheduler& scheduler_;
   std::string name_;
+  MachineId machine_id_;
   LoopBody loop_body_;
   std::uint64_t stop_count_ = 0;
   bool is_paused_ = false;

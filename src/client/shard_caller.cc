@@ -154,6 +154,9 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   request.checksum = is_witnessed(request.kind) && context_.has_cluster_version(4)
                          ? compute_request_checksum(request)
                          : 0;
+  if (is_causal(request.kind)) {
+    time_anchor_.stamp_request(request);
+  }
   links_.send_request(*route.leader, request);
   if (call.has_witness_records || request.kind == RequestKind::StrongRead) {
     call.poll.reset_poll(route.view, route.voters);
@@ -268,6 +271,9 @@ void ShardCaller::close_client_ids() {
 void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
   const std::size_t index = reply.tag % tag_generation_step;
   if (index >= calls_.get_slot_count()) {
+    if (reply.kind == ReplyKind::TimeAnswer) {
+      time_anchor_.handle_time_answer(reply);
+    }
     return;
   }
   Call& call = calls_.get_slot(index);
@@ -278,6 +284,9 @@ void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
     }
     if (reply.kind == ReplyKind::Executed) {
       links_.record_round_trip(sender, call.stamp.time);
+    }
+    if (reply.depends_on_time) {
+      time_anchor_.handle_dependent_reply(reply, call.stamp.time);
     }
     handle_call_reply(call, sender, reply);
   } else if (measures_input_queue(reply.kind) && reply.kind != ReplyKind::Committed) {
@@ -357,6 +366,8 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
         complete_if_confirmed(call);
       }
       break;
+    case ReplyKind::TimeAnswer:  // No call asks for it.
+      break;
     case ReplyKind::Rejected:
       // The leader may consider the entry fast, and then leaves its commit to the batch window.
       if (const ShardRoute& route = router_.get_route(call.request.shard);
@@ -378,7 +389,7 @@ void ShardCaller::handle_provisional_reply(Call& call, NodeLink& sender, const C
     retry_later(call);
     return;
   }
-  if (kind == RequestKind::CausalRead || kind == RequestKind::CausalWrite) {
+  if (is_causal(kind)) {
     finish_call(call, {.reply = reply});
     return;
   }

@@ -10,6 +10,7 @@
 #include "client/request_ids.h"
 #include "client/shard_router.h"
 #include "client/slot_pool.h"
+#include "client/time_anchor.h"
 
 namespace tandemkv {
 
@@ -124,6 +125,7 @@ class ShardCaller {
   ShardRouter& router_;
   RequestIds& ids_;
   WitnessPolicy witness_policy_;
+  TimeAnchor time_anchor_{context_, links_, router_};
   std::vector<ShardCalls> shards_;
   SlotPool<Call> calls_;
 };

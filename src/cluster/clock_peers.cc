@@ -30,12 +30,8 @@ std::vector<const MapNode*> list_undrained_nodes(const ClusterMap& map) {
   return nodes;
 }
 
-std::map<NodeId, NodeId> assign_clocks(const ClusterMap& map,
-                                       const std::vector<const MapNode*>& undrained_nodes) {
-  // On a single machine each node counts, so that a restarted node adopts the time of the others.
-  const bool has_several_hosts = absl::c_any_of(undrained_nodes, [&](const MapNode* node) {
-    return normalize_host(node->host) != normalize_host(undrained_nodes[0]->host);
-  });
+// On a single machine each node counts, so that a restarted node adopts the time of the others.
+std::map<NodeId, NodeId> assign_clocks(const ClusterMap& map, bool has_several_hosts) {
   std::map<NodeId, NodeId> clock_by_node;
   std::map<std::string, NodeId> clock_by_host;
   for (const MapNode& node : map.nodes) {
@@ -74,7 +70,11 @@ bool depends_on_few_zones(const std::map<std::string, std::size_t>& count_by_zon
 
 ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id) {
   std::vector<const MapNode*> nodes = list_undrained_nodes(map);
-  ClockPeers peers{.clock_by_node = assign_clocks(map, nodes)};
+  const bool has_several_hosts = absl::c_any_of(nodes, [&](const MapNode* node) {
+    return normalize_host(node->host) != normalize_host(nodes[0]->host);
+  });
+  ClockPeers peers{.clock_by_node = assign_clocks(map, has_several_hosts),
+                   .has_one_machine = !has_several_hosts};
   const NodeId own_clock = peers.clock_by_node.try_emplace(node_id, node_id).first->second;
   const auto get_clock = [&](const MapNode* node) { return peers.clock_by_node.at(node->id); };
   // Nodes with neighboring ids are likely to fail together.

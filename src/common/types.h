@@ -40,6 +40,11 @@ constexpr Enum get_successor(Enum value) {
 using Duration = std::chrono::microseconds;
 using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
+// The clocks of processes with equal ids stand still together. An id fits a varint of three bytes:
+// two machines that share one only lose the benefit of X9 for each other.
+enum class MachineId : std::uint32_t { Unknown = 0 };
+inline constexpr std::uint32_t max_machine_id = (1U << 21) - 1;
+
 class Clock {
  public:
   virtual ~Clock() = default;
@@ -49,6 +54,7 @@ class Clock {
   [[nodiscard]] virtual Duration get_wall_time() const = 0;
   // Reads cached times again. A cached time can precede the input that an iteration receives.
   virtual void refresh_time() const {}
+  [[nodiscard]] virtual MachineId get_machine_id() const { return MachineId::Unknown; }
   // In the unit of expiry deadlines.
   [[nodiscard]] std::int64_t get_wall_time_ms() const {
     return std::chrono::floor<std::chrono::milliseconds>(get_wall_time()).count();

@@ -43,8 +43,8 @@ void MapFollower::follow_map(ClusterMap map) {
 void MapFollower::update_clock_sources() {
   ClockPeers peers = choose_clock_peers(map_, node_id_);
   clock_peers_ = std::move(peers.linked_nodes);
-  cluster_clock_.set_sources(
-      {std::move(peers.clock_by_node), peers.clock_count, std::move(peers.zone_clocks)});
+  cluster_clock_.set_sources({std::move(peers.clock_by_node), peers.clock_count,
+                              std::move(peers.zone_clocks), peers.has_one_machine});
 }
 
 }  // namespace tandemkv

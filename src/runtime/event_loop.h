@@ -14,6 +14,7 @@
 #include "common/types.h"
 #include "runtime/background_gate.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/machine_id.h"
 #include "runtime/polling_policy.h"
 
 namespace tandemkv {
@@ -49,6 +50,7 @@ class EventLoop final : public Clock {
   [[nodiscard]] Instant get_time() const override { return time_; }
   [[nodiscard]] Duration get_wall_time() const override { return wall_time_; }
   void refresh_time() const override { update_time(); }
+  [[nodiscard]] MachineId get_machine_id() const override { return machine_id_; }
   // Refreshes the cached times, for a caller that uses the clock between iterations.
   void update_time() const;
 
@@ -137,6 +139,7 @@ class EventLoop final : public Clock {
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex task_mutex_;
   std::vector<std::function<void()>> posted_tasks_;  // Guarded by task_mutex_.
+  const MachineId machine_id_ = read_machine_id();
 };
 
 }  // namespace tandemkv

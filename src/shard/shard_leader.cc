@@ -85,6 +85,10 @@ bool ShardLeader::must_repeat_election() const {
 
 void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& request,
                                  std::string_view encoded_request, Operations operations) {
+  if (request.kind == RequestKind::ReadTime) [[unlikely]] {
+    anchor_requests_.add_request({connection, request.tag});
+    return;
+  }
   Attempt attempt{connection, request, encoded_request, operations};
   // I6. Waiting requests would take the capacity that the conversion needs.
   if (environment_.info_sender.has_unconverted_shard() &&
@@ -248,6 +252,7 @@ void ShardLeader::run_timers() {
   snapshot_transfers_.run_timers(/*is_disputed=*/executor_.get_hash_mismatch().is_set());
   sliced_requests_.run_timers();
   key_scanner_.run_timers();
+  anchor_requests_.run_timers();
   rules_.run_timers();
   if (publisher_ && publisher_->has_streams()) {
     publisher_->run_timers();
@@ -288,6 +293,7 @@ void ShardLeader::interrupt_requests() {
     replies_.redirect_request({waiter.connection, waiter.tag}, ReplyKind::NotLeader);
   }
   replies_.interrupt_replies();
+  anchor_requests_.interrupt_requests();
   if (publisher_) {
     publisher_->end_streams();
   }

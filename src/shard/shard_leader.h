@@ -6,6 +6,7 @@
 #include "shard/request/key_scanner.h"
 #include "shard/request/request_rules.h"
 #include "shard/snapshot/snapshot_transfers.h"
+#include "shard/time/anchor_requests.h"
 #include "shard/time/expiry_scanner.h"
 #include "shard/time/key_deadline_assigner.h"
 
@@ -101,6 +102,7 @@ class ShardLeader {
   Maintenance maintenance_;
   ExpiryScanner expiry_scanner_;
   KeyDeadlineAssigner deadline_assigner_{environment_, executor_, gate_};
+  AnchorRequests anchor_requests_{environment_.cluster_clock, replies_};
   KeyScanner key_scanner_;
   SnapshotTransfers snapshot_transfers_;
   Replay replay_;

@@ -235,7 +235,13 @@ enum class RequestKind : std::uint8_t {
   // R11: Committed once a fence entry that follows the request's arrival has committed. Invalid
   // below cluster version 4.
   Fence = 17,
+  // X9: TimeAnswer. Only a client that has got an anchor sends it.
+  ReadTime = 18,
 };
+
+constexpr bool is_causal(RequestKind kind) {
+  return kind == RequestKind::CausalRead || kind == RequestKind::CausalWrite;
+}
 
 constexpr bool has_reply(RequestKind kind) {
   return kind != RequestKind::DiscardResults && kind != RequestKind::CloseClient &&
@@ -319,6 +325,9 @@ struct ClientRequest {
   // R10: one more than a commit index that the client knew when it sent this attempt, so a fence
   // that is requested afterwards has at least this index. 0 if no fence applies to the attempt.
   LogIndex fence_bound = 0;
+  // X9, only for the causal kinds: an upper bound of the cluster time at the submission, or 0.
+  std::int64_t time_bound_ms = 0;
+  MachineId machine_id = MachineId::Unknown;  // Whose clock has measured that bound.
   std::uint32_t checksum = 0;  // S7: of a strong write or prepare from version 4 on, or else 0.
   // T7: the cluster time at which a part's transaction was first attempted, or 0. It only orders
   // waits, so a wrong clock changes no answer.
@@ -348,7 +357,8 @@ struct ClientRequest {
     }
     // Most requests have none of these, and stored witness records may lack them.
     const bool has_order = self.start_time_us != 0 || self.cancel_mode != CancelMode::Bar;
-    const bool has_fence_bound = self.fence_bound != 0 || self.checksum != 0 || has_order;
+    const bool has_fence_bound =
+        self.fence_bound != 0 || self.checksum != 0 || has_order || self.time_bound_ms != 0;
     const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || has_fence_bound;
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
                               self.max_lock_wait_ms != 0 || has_lease_fields;
@@ -358,6 +368,10 @@ struct ClientRequest {
                          self.max_lock_wait_ms);
     visit.visit_added_if(has_lease_fields, self.is_renewed, self.lease_id);
     visit.visit_added_if(has_fence_bound, self.fence_bound);
+    if (is_causal(self.kind)) {
+      visit.visit_added_if(self.time_bound_ms != 0, self.time_bound_ms, self.machine_id);
+      return;
+    }
     visit.visit_added_if(self.checksum != 0 || has_order, self.checksum);
     visit.visit_added_if(has_order, self.start_time_us, self.cancel_mode);
   }
@@ -392,6 +406,8 @@ enum class ReplyKind : std::uint8_t {
   Fenced = 18,
   // T12: a leading prepare is the next to get its lock, or has it. Another reply follows.
   Dequeued = 19,
+  // X9: to ReadTime. It has only anchor_ms.
+  TimeAnswer = 20,
 };
 
 struct StrongOnlyFields {
@@ -421,6 +437,10 @@ struct ClientReply {
   std::int64_t unused_time_ms = 0;                        // Encoded only for Fast and Accepted.
   RefusalReason refusal_reason = RefusalReason::Unknown;  // Encoded only for Overloaded.
   std::uint32_t unused_level = 0;                         // Encoded only for Fast and Committed.
+  // X9, only for Executed: a time bound saves, or would have saved, this causal request a round.
+  bool depends_on_time = false;
+  // X9: a confirmed upper bound of the cluster time at the request's arrival, or 0.
+  std::int64_t anchor_ms = 0;
 
   // T10: the answer to a participant's Cancel during a deferral.
   [[nodiscard]] bool is_deferred_cancellation() const {
@@ -437,6 +457,10 @@ struct ClientReply {
     }
     if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Committed) {
       visit.visit_added(self.unused_level);
+    } else if (self.kind == ReplyKind::Executed) {
+      visit.visit_added_if(self.depends_on_time, self.depends_on_time, self.anchor_ms);
+    } else if (self.kind == ReplyKind::TimeAnswer) {
+      visit(self.anchor_ms);
     }
   }
 };

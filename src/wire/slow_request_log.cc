@@ -69,6 +69,7 @@ std::string_view get_request_kind_name(RequestKind kind) {
     case RequestKind::Subscribe:
     case RequestKind::DeferCancellation:
     case RequestKind::Fence:
+    case RequestKind::ReadTime:
       break;
   }
   return "control";

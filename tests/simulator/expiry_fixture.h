@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/heartbeat.h"
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -20,6 +21,23 @@ class ExpiryScenario : public ScenarioTest {
 
   void write_offer(std::chrono::milliseconds time_to_live, ShardId shard = first_shard) {
     ASSERT_TRUE(execute_request(open_session(false), make_offer(time_to_live, shard)).is_ok());
+  }
+
+  // Returns a session of a client that has an anchor (X9).
+  TestSession open_anchored_session(bool use_witnesses = true) {
+    const TestSession session = open_session(use_witnesses);
+    const auto anchor_count = count_messages<ClientReply>(
+        [](const Envelope&, const ClientReply& reply) { return reply.anchor_ms != 0; });
+    const std::string key = make_shard_key("anchor", first_shard, options_.shard_count);
+    EXPECT_TRUE(
+        execute_request(session, Request(Consistency::Causal).get_time_to_live(key)).is_ok());
+    EXPECT_EQ(*anchor_count, cluster_->get_nodes().size() > 1 ? 1 : 0);
+    return session;
+  }
+
+  std::shared_ptr<const int> count_heartbeat_requests() {
+    return count_messages<Heartbeat>(
+        [](const Envelope&, const Heartbeat& heartbeat) { return heartbeat.requests_reply; });
   }
 
   // Requires that the offer expires within 50 ms of the given time from now.

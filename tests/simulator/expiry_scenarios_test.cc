@@ -65,7 +65,7 @@ TEST_F(ExpiryScenario, ExpiresNothingEarlyAtLeaderWithFastMonotonicClock) {
 
 TEST_F(ExpiryScenario, HidesExpiredRecordAtLeaderThatResumesFromSuspension) {
   start_cluster();
-  const TestSession session = open_session();
+  const TestSession session = open_anchored_session();
   write_offer(2s);
   run_for(100ms);
   SimulatedNode& leader = wait_for_leader();
@@ -80,10 +80,10 @@ TEST_F(ExpiryScenario, HidesExpiredRecordAtLeaderThatResumesFromSuspension) {
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, std::nullopt);
 }
 
-// As if the client ran on the leader's machine, so that no clock there shows the suspension.
+// The client runs on the leader's machine, so no clock there shows the suspension.
 TEST_F(ExpiryScenario, HidesExpiredRecordWhenClientWasSuspendedWithLeader) {
   start_cluster();
-  const TestSession session = open_session();
+  const TestSession session = open_anchored_session();
   write_offer(300ms);
   run_for(100ms);
   ASSERT_EQ(execute_request(session, make_get(Causal, "owner")).results.at(0).value, "seller");
@@ -92,6 +92,7 @@ TEST_F(ExpiryScenario, HidesExpiredRecordWhenClientWasSuspendedWithLeader) {
       filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
         return envelope.destination == &leader.get_host();
       });
+  session.client->get_process().set_machine_id(leader.get_process().get_machine_id());
   leader.get_process().suspend_machine();
   session.client->get_process().suspend_machine();
   run_for(250ms);
@@ -168,7 +169,7 @@ TEST_F(ExpiryScenario, LeaderWithoutClockQuorumHandsOver) {
 TEST_F(ExpiryScenario, DoesNotReplayWriteAtTimeOfSuspendedWitness) {
   options_.replica_count = 3;
   start_cluster();
-  const TestSession session = open_session();
+  const TestSession session = open_anchored_session();
   ASSERT_TRUE(execute_request(session, Request().set_field("first", "owner", "a")).is_ok());
   write_offer(200ms);
   run_for(100ms);
@@ -214,7 +215,7 @@ TEST_F(ExpiryScenario, ReadsTimeToLiveAtPresentTimeAfterFailover) {
 // The heartbeats that wait in its sockets are from before the deadline, and later ones are lost.
 TEST_F(ExpiryScenario, TakesNoHeartbeatFromStartOfSuspensionForPresent) {
   start_cluster();
-  const TestSession session = open_session();
+  const TestSession session = open_anchored_session();
   write_offer(2s);
   run_for(100ms);
   SimulatedNode& leader = wait_for_leader();
@@ -257,7 +258,7 @@ class PausedLeaderScenario : public ExpiryScenario {
 
 TEST_F(PausedLeaderScenario, CountsTimeToLiveFromAfterSuspension) {
   start_cluster();
-  expect_whole_time_to_live(open_session(false), &Process::suspend_machine);
+  expect_whole_time_to_live(open_anchored_session(false), &Process::suspend_machine);
 }
 
 TEST_F(PausedLeaderScenario, OnlyNodeCountsTimeToLiveFromAfterStall) {
@@ -268,7 +269,7 @@ TEST_F(PausedLeaderScenario, OnlyNodeCountsTimeToLiveFromAfterStall) {
 
 TEST_F(PausedLeaderScenario, CountsTimeToLiveFromAfterStall) {
   start_cluster();
-  const TestSession session = open_session(false);
+  const TestSession session = open_anchored_session(false);
   session.client->get_process().set_clock_rate(5);  // So its time does not reveal the stall.
   expect_whole_time_to_live(session, &Process::stall_loop);
 }

@@ -39,8 +39,7 @@ TEST_F(KeyDeadlineScenario, CompletesOnFastPathWithoutRequestingHeartbeats) {
   options_.shard_count = 2;
   start_cluster();
   const TestSession session = open_unrecorded_session();
-  const auto request_count = count_messages<Heartbeat>(
-      [](const Envelope&, const Heartbeat& heartbeat) { return heartbeat.requests_reply; });
+  const auto request_count = count_heartbeat_requests();
   for (const ShardId key_shard : {first_shard, second_shard}) {
     EXPECT_TRUE(execute_request(session, make_payment(1s, key_shard)).used_fast_path);
     run_for(300ms);
@@ -77,7 +76,8 @@ TEST_F(KeyDeadlineScenario, AssignsDeadlinesToAllKeysOfStoredFailure) {
 
 TEST_F(KeyDeadlineScenario, KeepsKeyThatLeaderWroteAfterSuspensionWithClient) {
   start_cluster();
-  const TestSession session = open_unrecorded_session();
+  SimulatedClient* const client = open_anchored_session().client;
+  const TestSession session{client, client->open_unrecorded_session()};
   const Request payment = make_payment(200ms);
   SimulatedNode& leader = wait_for_leader();
   const FilterId filter = drop_heartbeats(leader);

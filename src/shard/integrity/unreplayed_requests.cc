@@ -76,6 +76,7 @@ bool UnreplayedRequests::blocks_request(const ClientRequest& request, Operations
     case RequestKind::DiscardResults:
     case RequestKind::CloseClient:
     case RequestKind::Subscribe:
+    case RequestKind::ReadTime:
     case RequestKind::DeferCancellation:
     case RequestKind::Witness:
     case RequestKind::Probe:

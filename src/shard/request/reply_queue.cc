@@ -35,6 +35,7 @@ void ReplyQueue::send_read_reply(ReplyAddress address, ClientReply reply, ByteBu
   COVER_BRANCH("U1_result_adopted");
   complete_reply(address, reply);
   reply.result = {};
+  reply.depends_on_time = false;  // Its fields would follow the result.
   if (ByteBuffer* output = environment_.transport.get_output(address.connection)) {
     append_frame_head(*output, reply, result.get_size());
     environment_.transport.adopt_output(address.connection, std::move(result));

@@ -85,7 +85,7 @@ Waiter* RequestGate::suspend_attempt(Attempt& attempt, bool loads_records) {
     }
     attempt.waiter = &queues_.add_waiter(attempt.connection, attempt.request,
                                          attempt.encoded_request, attempt.operations.size());
-    attempt.waiter->sample_sequence = environment_.cluster_clock.allocate_sequence();
+    attempt.waiter->arrival_stamp = environment_.cluster_clock.stamp_arrival();
   }
   attempt.is_waiting = true;
   attempt.waiter->charged_cost = attempt.charged_cost;
@@ -148,15 +148,26 @@ void RequestGate::await_time(Attempt& attempt, std::int64_t deadline_ms) {
 
 bool RequestGate::confirm_time(Attempt& attempt) {
   ClusterClock& cluster_clock = environment_.cluster_clock;
-  if (cluster_clock.has_only_own_clock() ||
-      (attempt.waiter != nullptr &&
-       cluster_clock.is_time_confirmed(attempt.time.latest_ms, attempt.waiter->sample_sequence))) {
+  if (cluster_clock.has_only_own_clock()) {
+    return true;
+  }
+  const ClientRequest& request = attempt.request;
+  attempt.may_use_time_bound = is_causal(request.kind) && environment_.has_cluster_version(4);
+  if (attempt.waiter != nullptr &&
+      cluster_clock.is_time_confirmed(attempt.time.latest_ms,
+                                      attempt.waiter->arrival_stamp.sequence)) {
+    attempt.anchor_ms = cluster_clock.make_anchor(attempt.time, attempt.waiter->arrival_stamp);
+    return true;
+  }
+  if (attempt.may_use_time_bound && cluster_clock.is_confirmed_by_client(
+                                        attempt.time, request.time_bound_ms, request.machine_id)) {
+    COVER_BRANCH("X9_time_bound_accepted");
     return true;
   }
   COVER_BRANCH("X7_request_waits_for_samples");
   if (const Waiter* waiter = suspend_attempt(attempt)) {
-    queues_.confirmation_queue.emplace(waiter->sample_sequence, waiter->id);
-    cluster_clock.request_confirmation(waiter->sample_sequence);
+    queues_.confirmation_queue.emplace(waiter->arrival_stamp.sequence, waiter->id);
+    cluster_clock.request_confirmation(waiter->arrival_stamp.sequence);
   }
   return false;
 }

@@ -20,6 +20,9 @@ struct Attempt {
   std::span<Record* const> records;
   TimeBounds time;
   bool depends_on_time = false;  // It uses a time to live, or one of its records has a deadline.
+  // X9: these two are set by RequestGate::confirm_time, for the fields of ClientReply.
+  bool may_use_time_bound = false;
+  std::int64_t anchor_ms = 0;
   RequestCost charged_cost = waiter != nullptr ? waiter->charged_cost : RequestCost();
 
   [[nodiscard]] ReplyAddress get_address() const { return {connection, request.tag}; }
@@ -57,7 +60,7 @@ class RequestGate {
   bool open_records_for_write(Attempt& attempt);
   // T11: for the commit of a lock, loads the fields that its prepared_effects add to.
   bool open_added_fields(Attempt& attempt, std::string_view prepared_effects);
-  // X7: returns true if attempt.time.latest_ms is not before the request's submission.
+  // X7, X9: returns true if attempt.time.latest_ms is not before the request's submission.
   bool confirm_time(Attempt& attempt);
   // Returns nothing if the attempt waits or was refused. Precondition: its records are open. The
   // views are valid until the attempt ends or the worker evaluates another.

@@ -17,8 +17,14 @@ namespace {
 constexpr Demand held_reply{.holds_reply = true};
 constexpr Demand control_entry{.entry = AdmissionClass::Control};
 
-ClientReply make_reply(ReplyKind kind, const Evaluation& evaluation, LogIndex index = 0) {
-  return {.kind = kind, .index = index, .outcome = evaluation.outcome, .result = evaluation.result};
+ClientReply make_reply(ReplyKind kind, const Attempt& attempt, const Evaluation& evaluation,
+                       LogIndex index = 0) {
+  return {.kind = kind,
+          .index = index,
+          .outcome = evaluation.outcome,
+          .result = evaluation.result,
+          .depends_on_time = attempt.may_use_time_bound,
+          .anchor_ms = attempt.anchor_ms};
 }
 
 // Returns Demand::entry_bytes. The entry of a read-only part has no large result (T5).
@@ -85,6 +91,7 @@ void RequestRules::run_attempt(Attempt& attempt) {
       return handle_subscription_(attempt);
     case RequestKind::DeferCancellation:
       return locks_.get_deferrals().add_deferral(attempt.connection, request);
+    case RequestKind::ReadTime:
     case RequestKind::Witness:
     case RequestKind::Probe:
       break;
@@ -169,7 +176,7 @@ void RequestRules::run_causal_read(Attempt& attempt) {
       gate_.reserve_capacity(attempt, {.result_bytes = evaluation->result.size(),
                                        .is_result_copied = evaluation->result_buffer == nullptr})) {
     ++environment_.counters.causal_reads;
-    const ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
+    const ClientReply reply = make_reply(ReplyKind::Executed, attempt, *evaluation);
     if (evaluation->result_buffer != nullptr) [[unlikely]] {
       replies_.send_read_reply(attempt.get_address(), reply, std::move(*evaluation->result_buffer));
     } else {
@@ -237,7 +244,7 @@ void RequestRules::run_strong_read(Attempt& attempt) {
     Counters& counters = environment_.counters;
     ++(attempt.request.kind == RequestKind::StrongRead ? counters.strong_reads
                                                        : counters.causal_reads);
-    ClientReply reply = make_reply(ReplyKind::Executed, *evaluation);
+    ClientReply reply = make_reply(ReplyKind::Executed, attempt, *evaluation);
     if (!demand.is_result_copied) [[unlikely]] {
       reply.view = raft_.get_last_view().position;
       replies_.send_read_reply(attempt.get_address(), reply, std::move(*evaluation->result_buffer));
@@ -338,7 +345,8 @@ void RequestRules::run_write(Attempt& attempt) {
   const LogIndex index = log_.get_last_index();
   if (is_causal) {
     ++environment_.counters.causal_writes;
-    replies_.send_reply(attempt.get_address(), make_reply(ReplyKind::Executed, evaluation, index));
+    replies_.send_reply(attempt.get_address(),
+                        make_reply(ReplyKind::Executed, attempt, evaluation, index));
     environment_.commit_notices.add_write(attempt.connection, request.shard, {request.term, index});
     return;
   }
@@ -393,7 +401,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   Counters& counters = environment_.counters;
   ++(request.kind == RequestKind::Prepare ? counters.prepares : counters.strong_writes);
   ++counters.leader_verdicts[to_integer(reason)];
-  ClientReply reply = make_reply(ReplyKind::Committed, evaluation, index);
+  ClientReply reply = make_reply(ReplyKind::Committed, attempt, evaluation, index);
   reply.is_contended =
       evaluation.last_write_index > std::max(commit_index, request.dependency.index) ||
       reason == SlowReason::WitnessConflict || !gate_.has_backlog_capacity(AdmissionClass::Causal);

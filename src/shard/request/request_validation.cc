@@ -90,7 +90,7 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
   using enum RequestKind;
   operations.clear();  // Those of an earlier request may point to freed bytes.
   const RequestKind kind = request.kind;
-  if (kind < CausalRead || kind > Fence) {
+  if (kind < CausalRead || kind > ReadTime) {
     return make_error(invalid, "request kind={} is out of range", kind);
   }
   if (!has_valid_participants(request, config)) {

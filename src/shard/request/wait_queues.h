@@ -33,7 +33,7 @@ struct Waiter {
   std::string encoded_request;
   Instant arrival_time;
   Instant deadline;
-  std::int64_t sample_sequence = 0;       // X7: allocated on its arrival.
+  ArrivalStamp arrival_stamp;             // X7, X9.
   bool has_awaited_fast_entries = false;  // C3: a causal read waits for them only once.
   bool has_failed_load = false;           // D1: the store could not read one of its records.
   std::size_t entry_bytes = 0;            // B1: Demand::entry_bytes of its last evaluation.
@@ -93,7 +93,7 @@ class WaitQueues {
   std::deque<WaiterId> scan_queue;  // For the KeyScanner.
   // X3: by the deadline that is within the time bounds, or 0 to wait for precise bounds.
   absl::btree_multimap<std::int64_t, WaiterId> time_queue;
-  absl::btree_map<std::int64_t, WaiterId> confirmation_queue;  // X7: by sample_sequence.
+  absl::btree_map<std::int64_t, WaiterId> confirmation_queue;  // X7: by their sequence.
 
  private:
   using Deadline = std::pair<Instant, WaiterId>;

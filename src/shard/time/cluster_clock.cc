@@ -241,6 +241,26 @@ bool ClusterClock::is_time_confirmed(std::int64_t latest_ms, std::int64_t sequen
   return clock_count >= get_quorum_size();
 }
 
+// The bound at the arrival is right if the monotonic clock runs fast, and the present one less the
+// wait if that clock stood still. 1 ms undoes the rounding of the bounds.
+std::int64_t ClusterClock::make_anchor(const TimeBounds& time, const ArrivalStamp& arrival) const {
+  const std::int64_t wait_ms = to_milliseconds(clock_.get_time() - arrival.time);
+  return time.is_precise
+             ? std::max(std::min(arrival.latest_ms, time.latest_ms), time.latest_ms - wait_ms) + 1
+             : 0;
+}
+
+bool ClusterClock::is_confirmed_by_client(const TimeBounds& time, std::int64_t time_bound_ms,
+                                          MachineId client_machine) const {
+  // One suspension would stop both clocks. With one machine, it stops those of the peers too.
+  const MachineId own_machine = clock_.get_machine_id();
+  const bool is_other_machine = client_machine != own_machine &&
+                                client_machine != MachineId::Unknown &&
+                                own_machine != MachineId::Unknown;
+  return time_bound_ms > 0 && time.is_precise && (is_other_machine || sources_.has_one_machine) &&
+         time_bound_ms <= time.latest_ms + to_milliseconds(sample_tolerance);
+}
+
 TimeBounds ClusterClock::get_bounds() const {
   if (!steady_range_) {
     return {};

@@ -20,6 +20,13 @@ struct TimeBounds {
   bool is_precise = false;  // latest_ms can serve as the present, from which a time to live counts.
 };
 
+// What a node knew when a request began to wait.
+struct ArrivalStamp {
+  std::int64_t sequence = 0;  // For ClusterClock::is_time_confirmed.
+  Instant time;
+  std::int64_t latest_ms = 0;
+};
+
 // The clocks of a peer in one heartbeat.
 struct ClockSample {
   Duration wall_time{};
@@ -38,6 +45,7 @@ struct ClockSources {
   std::map<NodeId, NodeId> clock_by_node;  // Of the other clocks. Other nodes' samples are ignored.
   std::size_t clock_count = SIZE_MAX;      // The node's own included.
   std::set<NodeId> zone_clocks;  // Those of the node's zone, unless that is the only zone.
+  bool has_one_machine = false;  // All nodes of the cluster share it.
 };
 
 // X1: the time that has passed on a machine of which at most one clock has jumped.
@@ -101,6 +109,16 @@ class ClusterClock {
   // latest_ms. A node cannot notice in any other way that its clocks have stood still.
   [[nodiscard]] bool is_time_confirmed(std::int64_t latest_ms, std::int64_t sequence) const;
   [[nodiscard]] bool has_only_own_clock() const { return sources_.clock_count == 1; }
+
+  ArrivalStamp stamp_arrival() {
+    return {allocate_sequence(), clock_.get_time(), get_bounds().latest_ms};
+  }
+  // X9: returns an upper bound of the cluster time at the arrival, or 0 unless time is precise.
+  // Precondition: time is the present bounds, and is confirmed for arrival if it is precise.
+  [[nodiscard]] std::int64_t make_anchor(const TimeBounds& time, const ArrivalStamp& arrival) const;
+  // X9: true if a client's bound of the submission time, or 0, confirms time in place of a quorum.
+  [[nodiscard]] bool is_confirmed_by_client(const TimeBounds& time, std::int64_t time_bound_ms,
+                                            MachineId client_machine) const;
 
   // A request waits for narrower or confirmed bounds, so the node asks its peers for heartbeats.
   void request_samples() { has_sample_request_ = true; }
