@@ -100,3 +100,10 @@ five stamps, as in 0.2, two suspended witnesses reach the replay threshold and r
 
 It would weaken what strong requests promise, be slow whenever one replica is down, and put held
 entries into Raft. A fencing token without a deadline gives guarded writes the same 2.28 ms with none of that.
+
+## The rounds that remain
+
+Strong requests on deadlines, such as logins, still need a round. It asked every link of the node:
+about 24 peers and 100 packets per request on 50 nodes. It now asks the nearest quorum and one spare,
+which is 8 of 14 peers with 15 clocks, and all only if that has not sufficed after 2.5 ms. Fewer would be
+unsound, since any smaller set can be a minority of wrong clocks.

@@ -142,9 +142,10 @@ Instant PeerLinks::request_heartbeats() {
     return due_time;
   }
   request_time_ = clock_.get_time();
-  cluster_clock_.begin_round();
+  const std::vector<NodeId> peers = cluster_clock_.begin_round();
   for (auto& [node, link] : links_) {
-    if (link.state.is_alive && !is_link_congested(link)) {
+    if (link.state.is_alive && !is_link_congested(link) &&
+        (peers.empty() || std::ranges::count(peers, node) > 0)) {
       send_heartbeat(node, link, true);
     }
   }

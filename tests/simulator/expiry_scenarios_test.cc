@@ -294,9 +294,31 @@ TEST_F(ExpiryScenario, AsksPeersOnlyForRequestsThatDependOnTime) {
   for (const PendingReply& reply : replies) {
     EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "seller");
   }
-  // At most three rounds, each to four peers.
-  EXPECT_GE(*request_count, 4);
-  EXPECT_LE(*request_count, 12);
+  // At most three rounds, each to three peers.
+  EXPECT_GE(*request_count, 3);
+  EXPECT_LE(*request_count, 9);
+}
+
+TEST_F(ExpiryScenario, AsksOnlyOneClockBeyondQuorumUntilRoundIsUnanswered) {
+  options_.extra_founder_count = 10;
+  start_cluster();
+  const TestSession session = open_session();
+  write_offer(1h);
+  run_for(200ms);
+  const auto asked_hosts = std::make_shared<std::set<const Host*>>();
+  count_messages<Heartbeat>([=](const Envelope& envelope, const Heartbeat& heartbeat) {
+    return heartbeat.requests_reply && asked_hosts->insert(envelope.destination).second;
+  });
+  ASSERT_TRUE(execute_request(session, make_get(Strong, "owner")).is_ok());
+  EXPECT_EQ(asked_hosts->size(), 8);
+
+  filter_messages<Heartbeat>(
+      FilterAction::Drop, [silent_hosts = *asked_hosts](const Envelope& envelope, const auto&) {
+        return silent_hosts.contains(envelope.source) && envelope.source != *silent_hosts.begin();
+      });
+  const PendingReply reply = submit_request(session, make_get(Strong, "owner"));
+  run_for(10ms);
+  EXPECT_TRUE(reply->has_value());
 }
 
 TEST_F(ExpiryScenario, KeepsDeadlineAtOnlyReplicaThatStartsWithWrongClock) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <tuple>
 #include <utility>
 
 #include "common/instrumentation.h"
@@ -239,6 +240,31 @@ bool ClusterClock::is_time_confirmed(std::int64_t latest_ms, std::int64_t sequen
     clock_count += sample.sequence > sequence && is_within_bound(sample.steady_time) ? 1 : 0;
   }
   return clock_count >= get_quorum_size();
+}
+
+// The nearest clocks, one more than a quorum needs beside the node's own. If the previous round has
+// not confirmed the time, or this one repeats it, one of those clocks may be silent or wrong.
+std::vector<NodeId> ClusterClock::begin_round() {
+  const std::int64_t previous_sequence = std::exchange(round_sequence_, allocate_sequence());
+  const std::int64_t latest_ms = get_bounds().latest_ms;
+  if (requested_sequence_ <= previous_sequence ||
+      !is_time_confirmed(latest_ms, previous_sequence)) {
+    return {};
+  }
+  std::vector<std::tuple<bool, Duration, NodeId>> candidates;
+  for (const auto& [clock, sample] : samples_) {
+    const bool has_confirmed = sample.sequence > previous_sequence &&
+                               to_milliseconds(sample.steady_time - sample_tolerance) <= latest_ms;
+    candidates.emplace_back(!has_confirmed, sample.max_read_time - sample.min_read_time,
+                            sample.peer);
+  }
+  std::ranges::sort(candidates);
+  candidates.resize(std::min(candidates.size(), get_quorum_size()));
+  std::vector<NodeId> peers;
+  for (const auto& candidate : candidates) {
+    peers.push_back(std::get<NodeId>(candidate));
+  }
+  return peers;
 }
 
 // The bound at the arrival is right if the monotonic clock runs fast, and the present one less the

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "common/types.h"
 
@@ -127,8 +128,9 @@ class ClusterClock {
     requested_sequence_ = std::max(requested_sequence_, sequence);
     request_samples();
   }
-  // Call before the node asks its peers for heartbeats.
-  void begin_round() { round_sequence_ = allocate_sequence(); }
+  // Call before the node asks its peers for heartbeats. Returns the peers that should suffice, or
+  // none if it must ask all.
+  std::vector<NodeId> begin_round();
   // True if a quorum has answered the last round, and a request that arrived after it waits.
   [[nodiscard]] bool needs_next_round() const {
     return requested_sequence_ > round_sequence_ && is_time_confirmed(INT64_MAX, round_sequence_);
