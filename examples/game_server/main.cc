@@ -103,7 +103,7 @@ std::string run_line(tandemkv::Client& client, std::map<std::string, Player>& pl
   if (status.is_ok() && action != "logout") {
     return run_action(entry->second, action, words);
   }
-  // ConditionFailed means that the login lock expired.
+  // ConditionFailed means that another server has logged the player in.
   if (status.is_ok() || status.code == ErrorCode::ConditionFailed) {
     players.erase(entry);
   }

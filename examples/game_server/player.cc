@@ -1,6 +1,7 @@
 #include "player.h"
 
 #include <map>
+#include <utility>
 
 namespace game {
 namespace {
@@ -45,11 +46,12 @@ Player::Player(tandemkv::Client& client, const std::string& name)
     : name_(name),
       key_(get_player_key(name)),
       lock_key_("{" + key_ + "}:login"),
+      fence_key_("{" + key_ + "}:fence"),
       session_(client, name) {}
 
 Request Player::make_fenced_request(Consistency consistency) const {
   Request request(consistency);
-  request.require_equal(lock_key_, "owner", session_.get_token());
+  request.require_equal(fence_key_, "token", session_.get_token());
   return request;
 }
 
@@ -59,6 +61,7 @@ Status Player::log_in() {
   request.require_no_record(lock_key_)
       .set_field(lock_key_, "owner", session_.get_token())
       .set_expiry(lock_key_, login_lifetime)
+      .set_field(fence_key_, "token", session_.get_token())
       // A false condition with a skip_count skips operations instead of failing the request.
       .add_operation({.kind = OperationKind::RequireNoPrefix, .key = key_, .skip_count = 1})
       .set_integer(key_, "coins", initial_coins);
@@ -70,8 +73,11 @@ Status Player::renew_login() {
   if (time - renewal_time_ < renewal_interval) {
     return {};
   }
+  // It also takes the lock again if that has expired, and no other server has logged the player in.
   const Reply reply =
-      session_.run_repeatable(make_fenced_request().set_expiry(lock_key_, login_lifetime));
+      session_.run_causal_write(make_fenced_request(Consistency::Causal)
+                                    .set_field(lock_key_, "owner", session_.get_token())
+                                    .set_expiry(lock_key_, login_lifetime));
   if (reply.is_ok()) {
     renewal_time_ = time;
   }
@@ -80,7 +86,8 @@ Status Player::renew_login() {
 
 // A strong write follows all earlier causal writes, so the next game server sees them.
 Status Player::log_out() {
-  return session_.run_once(make_fenced_request().delete_record(lock_key_));
+  return session_.run_once(
+      make_fenced_request().delete_record(lock_key_).delete_record(fence_key_));
 }
 
 Status Player::set_position(const std::string& position) {
@@ -90,8 +97,12 @@ Status Player::set_position(const std::string& position) {
       .status;
 }
 
-// Not fenced: the channel is on another shard, and a causal write stays on one.
+// The channel is on another shard, and a causal write stays on one, so a read tests the token.
 Status Player::send_message(const std::string& channel, const std::string& text) {
+  if (Reply reply = session_.run_repeatable(make_fenced_request(Consistency::Causal));
+      !reply.is_ok()) {
+    return std::move(reply.status);
+  }
   Request request(Consistency::Causal);
   request.append_element("channel:" + channel, "messages", name_ + ": " + text, channel_capacity);
   return session_.run_causal_write(request).status;

@@ -12,9 +12,10 @@ namespace game {
 // The game's rules. Records:
 //
 //   player:NAME          position, coins, item:ITEM (a count), offer:ITEM (a price), escrow:AUCTION
-//   {player:NAME}:login  owner; it expires unless its game server renews it
-//   channel:NAME         messages, a capped list
-//   auction:NAME         seller, item, price, bidder, and open until it closes
+//   {player:NAME}:login  owner; this lock expires unless its game server renews it
+//   {player:NAME}:fence  token of the last login; it has no deadline, so a test of it needs no
+//   clock channel:NAME         messages, a capped list auction:NAME         seller, item, price,
+//   bidder, and open until it closes
 class Player {
  public:
   Player(tandemkv::Client& client, const std::string& name);
@@ -45,13 +46,14 @@ class Player {
   tandemkv::Status settle_bids(const std::string& auction);
 
  private:
-  // Returns a request that applies only while this game server holds the login lock.
+  // Returns a request that applies only until another game server logs the player in.
   [[nodiscard]] tandemkv::Request make_fenced_request(
       tandemkv::Consistency consistency = tandemkv::Consistency::Strong) const;
 
   std::string name_;
   std::string key_;
   std::string lock_key_;
+  std::string fence_key_;
   PlayerSession session_;
   std::chrono::steady_clock::time_point renewal_time_;
 };

@@ -65,6 +65,23 @@ def test_game_rules_hold_across_two_servers(make_cluster):
         assert second.run_line("ada bid lot1 -5").startswith("invalid_argument")
 
 
+def test_former_server_writes_nothing_after_a_takeover(make_cluster):
+    cluster = make_cluster("--nodes", "3")
+    with start_game_server(cluster) as first, start_game_server(cluster) as second:
+        first.require_ok("ada login", "bob login", "bob buy potion", "bob offer potion 1",
+                         "bob auction lot1 potion", "bob buy potion", "ada buy sword")
+        cluster.run_client_command("set-expiry", "{player:ada}:login", "0")
+        first.require_ok("ada move 1,1")  # Only a login replaces the token.
+        second.require_ok("ada login")
+        first.require_refusal("ada move 2,2", "ada buy potion", "ada offer sword 1",
+                              "ada trade bob potion 1", "ada auction lot2 sword", "ada bid lot1 1",
+                              "ada say town hello", "ada logout")
+        assert second.run_line("ada show") == "ok coins=70 item:sword=1 position=1,1"
+        assert second.run_line("ada read town") == "ok"
+        first.require_refusal("ada login")
+        second.require_ok("ada move 3,3")
+
+
 def test_lost_causal_writes_are_restored(lossy_cluster, capfd):
     with start_game_server(lossy_cluster) as server:
         server.require_ok("ada login", "ada move 3,4", "ada say town hello")
