@@ -297,6 +297,7 @@ class WorkloadParser {
       std::vector<WorkloadTable> causal_operations = step_table.get_table_array("causal");
       std::vector<WorkloadTable> strong_operations = step_table.get_table_array("strong");
       step.has_idempotency_key = step_table.get_boolean("idempotency_key");
+      step.key_ttl_ms = step_table.get_integer("key_ttl_ms", 1, INT64_MAX, 86'400'000);
       step.names_decider = step_table.get_boolean("decider");
       step_table.reject_unknown_keys();
       if (strong_operations.empty() && (step.has_idempotency_key || step.names_decider)) {

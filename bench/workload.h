@@ -85,6 +85,7 @@ struct Step {
   std::vector<OperationSpec> operations;
   bool is_write = false;
   bool has_idempotency_key = false;
+  std::int64_t key_ttl_ms = 0;
   bool names_decider = false;  // The record of the first operation.
   bool is_login = false;
 };

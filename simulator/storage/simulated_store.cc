@@ -200,6 +200,12 @@ void SimulatedStore::load_cells(KeyRange range, std::size_t max_pair_count, Scan
       std::move(callback));
 }
 
+bool SimulatedStore::may_have_record(std::string_view record_prefix) {
+  const Result<ScanResult> result =
+      read_range(machine_->durable, get_prefix_range(record_prefix), max_load_bytes, 1);
+  return !result.is_ok() || !result->pairs.is_empty();
+}
+
 void SimulatedStore::scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) {
   schedule_read(
       range.begin,

@@ -21,6 +21,7 @@ class SimulatedStore final : public RecordStore {
   std::optional<std::string> read_value(std::string_view key) override;
   void load_value(std::string key, ValueCallback callback) override;
   void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) override;
+  [[nodiscard]] bool may_have_record(std::string_view record_prefix) override;
   void scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) override;
   void scan_range(KeyRange range, std::size_t max_bytes,
                   std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override;

@@ -149,6 +149,17 @@ void CellCache::set_store_prefix(std::string_view key) {
   store_prefix_size_ = store_key_.size();
 }
 
+bool CellCache::complete_if_absent(Record& record) {
+  // The store may not have the cells of a batch in progress yet.
+  if (!record.cells.is_empty() || record.is_dirty || !is_stored(record) ||
+      loaded_names_.contains(&record)) {
+    return false;
+  }
+  set_store_prefix(record.get_key());
+  record.is_complete = record.is_complete || !store_.may_have_record(store_key_);
+  return record.is_complete;
+}
+
 void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callback) {
   Record& record = *load.record;
   std::vector<LoadCallback>& callbacks = (*load_callbacks_)[{&record, load.first_name}];

@@ -118,6 +118,9 @@ class CellCache {
   [[nodiscard]] bool is_loaded(const Record& record, std::string_view name) const {
     return record.is_complete || get_loaded_end(record, name) != name;
   }
+  // Makes a record without cells complete if the store's filters rule it out, and then returns
+  // true.
+  bool complete_if_absent(Record& record);
   // Loads at least the cell load.first_name, and then calls callback, unless the cache is destroyed
   // first. If the store cannot read it, the record is unchanged. The value is whole unless this
   // load, or one in progress that it joins, lacks needs_large_values.

@@ -89,6 +89,9 @@ class RecordStore {
   // Returns up to max_pair_count pairs, and stops once they reach max_load_bytes. range is within
   // the cells of one record.
   virtual void load_cells(KeyRange range, std::size_t max_pair_count, ScanCallback callback) = 0;
+  // Returns false only if load_cells would find nothing in the range of this record prefix. It
+  // neither blocks nor reads from the disk.
+  [[nodiscard]] virtual bool may_have_record(std::string_view /*record_prefix*/) { return true; }
   // As scan_range without a snapshot, but with empty values. It reads no large value from the disk.
   virtual void scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) = 0;
   // Returns pairs until they reach max_bytes; at least one if there is any. snapshot may be null.

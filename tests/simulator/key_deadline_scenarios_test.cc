@@ -163,6 +163,26 @@ TEST_F(KeyDeadlineScenario, AssignsDeadlineAtOnceBelowClusterVersion4) {
   EXPECT_EQ(repeat_payment(payment), "2");
 }
 
+TEST_F(KeyDeadlineScenario, LoadsStoredKeyButNoNewOne) {
+  options_.replica_count = 1;
+  options_.settings.checkpoint_interval = 1s;
+  start_cluster();
+  EXPECT_EQ(repeat_payment(make_payment(1h)), "1");
+  run_for(3s);
+  SimulatedNode& node = wait_for_leader();
+  node.stop_process(Failure::ProcessCrash);
+  node.start_process();
+  EXPECT_EQ(repeat_payment(make_payment(1h)), "1");
+
+  const TestSession session = open_unrecorded_session();
+  const auto count_loads = [&] {
+    return node.get_node().get_worker().get_cache_account().load_count;
+  };
+  const std::uint64_t load_count = count_loads();
+  ASSERT_TRUE(execute_request(session, make_payment(1h).set_idempotency_key("new")).is_ok());
+  EXPECT_EQ(count_loads(), load_count);
+}
+
 TEST_F(KeyDeadlineScenario, KeepsKeyWithLargestTimeToLive) {
   start_cluster();
   const Request payment = make_payment(std::chrono::milliseconds::max());

@@ -72,6 +72,30 @@ class TableStoreTest : public TableStoreDeathTest {
   }
 };
 
+TEST_F(TableStoreTest, FiltersRuleOutMostAbsentRecordsAndNoStoredOne) {
+  reopen_store();
+  constexpr int record_count = 6000;
+  const auto count_possible_records = [&](std::string_view suffix) {
+    int count = 0;
+    for (int index = 0; index < record_count; ++index) {
+      count +=
+          store->may_have_record(make_record_prefix(std::to_string(index).append(suffix))) ? 1 : 0;
+    }
+    return count;
+  };
+  for (int batch_index = 0; batch_index < 3; ++batch_index) {
+    Pairs pairs;
+    for (int index = batch_index; index < record_count; index += 3) {
+      pairs.emplace_back(make_record_prefix(std::to_string(index)) + "d", std::string(400, 'x'));
+    }
+    write_pairs(pairs);
+  }
+  EXPECT_EQ(count_possible_records(""), record_count);
+  EXPECT_LT(count_possible_records(":new"), record_count / 10);
+  reopen_store();  // No filter is cached at first.
+  EXPECT_EQ(count_possible_records(""), record_count);
+}
+
 TEST_F(TableStoreTest, SetsAsideStoreWhoseCatalogsAreBothDamaged) {
   overwrite_bytes("catalog.0", 10);
   flip_bit(find_file("catalog.1"), file_size(find_file("catalog.1")) - 1);

@@ -113,7 +113,11 @@ std::size_t Executor::find_records(Operations operations, std::vector<Record*>& 
   for (const Operation& operation : operations) {
     if (record == nullptr || record->get_key() != operation.key) {
       record = &cache_.get_record(operation.key);
-      unloaded_count += cache_.is_loaded(*record, deadline_cell_name) ? 0 : 1;
+      // Nearly every idempotency key is new, and a load would cost two switches of threads.
+      const bool is_loaded =
+          cache_.is_loaded(*record, deadline_cell_name) ||
+          (is_idempotency_record(operation.key) && cache_.complete_if_absent(*record));
+      unloaded_count += is_loaded ? 0 : 1;
     }
     records.push_back(record);
   }

@@ -81,6 +81,10 @@ class TableStore final : public RecordStore {
     submit_read(load_workers_, std::move(range), read_cells, std::move(callback));
   }
 
+  [[nodiscard]] bool may_have_record(std::string_view record_prefix) override {
+    return tandemkv::may_have_record(store_->files, *store_->catalog.get_groups(), record_prefix);
+  }
+
   void scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) override {
     const auto read_pairs = [this, max_bytes](const KeyRange& keys) {
       return read_keys(store_->files, *store_->catalog.get_groups(), keys, max_bytes);

@@ -112,6 +112,34 @@ Result<ScanResult> read_cells(StoreFiles& files, const GroupList& groups, const 
                     RecordStore::max_load_bytes, max_pair_count);
 }
 
+bool may_have_record(StoreFiles& files, const GroupList& groups, std::string_view record_prefix) {
+  const KeyRange range = get_prefix_range(record_prefix);
+  const std::uint64_t hash = hash_bytes(record_prefix);
+  const auto may_hold_record = [&](const Slice& slice) {
+    const Table& table = *slice.table;
+    auto index = files.index_cache.find_block({table.file, table.root.offset});
+    if (index == nullptr) {
+      return true;
+    }
+    // If the record has a key in the slice, the first of them is in this index block.
+    IndexCursor root(std::move(index));
+    if (!root.seek_entry(std::max<std::string_view>(range.begin, slice.first_key))) {
+      return false;
+    }
+    index = files.index_cache.find_block({table.file, root.get_block().offset});
+    return index == nullptr || index->may_have_record(hash);
+  };
+  for (auto group = seek_group(groups, range.begin);
+       group != groups.end() && (*group)->prefix < range.end; ++group) {
+    for (const auto& run : (*group)->runs) {
+      if (std::ranges::any_of(run->find_slices(range.begin, range.end), may_hold_record)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 Result<ScanResult> read_range(StoreFiles& files, const GroupList& groups,
                               const TableSnapshot* snapshot, const KeyRange& range,
                               std::size_t max_bytes) {

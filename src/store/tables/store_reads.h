@@ -25,6 +25,9 @@ struct TableSnapshot final : StoreSnapshot {
 Result<ScanResult> read_cells(StoreFiles& files, const GroupList& groups, const KeyRange& range,
                               std::size_t max_pair_count);
 
+// As RecordStore::may_have_record. It consults only cached filters, and so does not block.
+bool may_have_record(StoreFiles& files, const GroupList& groups, std::string_view record_prefix);
+
 // As RecordStore::scan_range. It reads groups if snapshot is null.
 Result<ScanResult> read_range(StoreFiles& files, const GroupList& groups,
                               const TableSnapshot* snapshot, const KeyRange& range,
