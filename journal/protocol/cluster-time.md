@@ -51,7 +51,7 @@ the wall clock looked like a jump of the latter, so the loop now repeats both wh
 |---|---|
 | `CLOCK_BOOTTIME`, or the wall clock | These advance after the operating system's own suspension, but not if a hypervisor stops the machine. The wall clock is kept as one sign |
 | Wait for the heartbeats in the sockets | Peers close the link after `failure_timeout`, so these are from the start of the suspension. Their echoes even look new, since the peer adds the time for which it has held them (`X7_trust_echo`) |
-| A round of heartbeats for each request to a record with a deadline | Exact, but such causal requests would take a round trip between nodes. Not built |
+| A round of heartbeats for each request to a record with a deadline | Exact, but such causal requests would take a round trip between nodes. Built later, and then [replaced for most of them](fast-deadlines.md) |
 | Use the client's time as the present | One wrong client would expire records |
 | The client's time only starts such a round | Chosen (X7). It costs 6 bytes per request, and one round per minute for a client whose clock is ahead |
 

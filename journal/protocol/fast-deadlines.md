@@ -107,3 +107,64 @@ Strong requests on deadlines, such as logins, still need a round. It asked every
 about 24 peers and 100 packets per request on 50 nodes. It now asks the nearest quorum and one spare,
 which is 8 of 14 peers with 15 clocks, and all only if that has not sufficed after 2.5 ms. Fewer would be
 unsound, since any smaller set can be a minority of wrong clocks.
+
+## Results
+
+Median round trips through `tandemkv-relay` at 20 ms: five nodes, 16 shards, 25 requests each from
+the Python client, all on two busy cores, one run. `RoundTripScenario` asserts at most 1.2 in the simulator.
+
+| Request | Before (`b1efcafe`) | With X8 and X9 |
+|---|---|---|
+| Purchase without a key | 1.06 | 1.18 |
+| Keyed purchase, with and without a tag | 3.11, 3.19 | 1.14, 1.18 |
+| Keyed trade across shards | 3.16 | 1.15 |
+| Keyed purchase that requires a fencing token | 3.11 | 1.17 |
+| Causal read, write and renewal of a record with a deadline | 2.07, 2.10, 2.07 | 1.03 each |
+
+X8 alone makes the keyed rows, and X9 alone the last. Neither touches the first row, whose
+difference shows the noise.
+
+The cost of the recipes, from `reference_run.py --quick` with the data on tmpfs and 250 µs per WAL
+write, while the machine also compiled. These are single short runs, with all changes of this page:
+
+| Shape | Workload | CPU, µs/operation | Packets/operation | Fast path |
+|---|---|---|---|---|
+| 5 nodes, 2,000 clients, 60,000/s | `peak.toml` | 55.5 | 3.99 | 80% |
+| | `peak_recipes.toml` | 60.1 (1.08 times) | 4.40 (1.10 times) | 79% |
+| 50 nodes, 200 clients, 10,000/s | `peak.toml` | 586 | 16.9 | 80% |
+| | `peak_recipes.toml` | 647 (1.10 times) | 17.9 (1.06 times) | 76% |
+
+An earlier pair on 5 nodes had 1.12 and 1.11 times, but the host stole 2.5 cores from its first run.
+No function of clocks or keys has more than 0.1% of the profile. What remains is that the workload's
+keys have no tag, so a purchase becomes a transaction of two shards, with twice the witness copies, two
+decisions and two discards. Sending a discard with the next request to its node would save about 1% of
+the packets on 5 nodes by our estimate, and nothing where a client sends a node one request a second. Not built.
+
+## Keys at volume
+
+A new key was a cache miss, so it went to a store thread, where the tables' filters ruled it out.
+The event loop now asks the cached filters itself (`RecordStore::may_have_record`). A false positive, or
+a filter that is not cached, still causes a load. We did not measure this change alone: in our
+runs of 30 s the leaders still had every record cached, and made no load either way.
+
+`key_volume.toml` for 20 minutes: 2,000 keyed purchases a second with a lifetime of 5 minutes, on three nodes
+of 512 MiB that shared two cores with the generator, on tmpfs, with a checkpoint every 30 s. No request failed. For one node:
+
+| Minutes | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 |
+|---|---|---|---|---|
+| Anonymous memory at the end, MiB | 143 | 168 | 167 | 171 |
+| Store, MiB | up to 98 | 77 to 108 | 72 to 127 | 67 to 98 |
+| Keys created, and expired | 200,000, 0 | 200,000, 191,682 | 200,000, 198,553 | 200,000, 201,275 |
+| Loads | 0 | 0 | 10,463 | 15,447 |
+| Median p50 and p99 of 100 ms, ms | 0.64, 5.1 | 0.83, 5.6 | 0.96, 5.6 | 1.28, 6.1 |
+
+Memory and space are level, and expiry keeps pace. The median is not: expiry and loads add a fifth to the CPU
+time, and other tests ran on those cores in the last period, so this run cannot say how much of the rise is ours.
+The loads, which include those of expiry, are 5 to 8% of the keys. The WAL stayed at 1 GiB from the third minute on.
+
+A key with a small result takes 120 to 220 bytes in each replica's store, depending on the merges, and about 150
+on average. A day of 36,000 keys a second is 3.1 billion keys, or about 470 GB per copy: 1.2 GB and 12 MB of filters for each replica of 400 shards.
+
+Five nodes on 8 cores, which each hold every shard, took 36,000 new keys a second with no failure. With a lifetime of 20 s they expired 1.62
+million keys in a run of 70 s, but refused 7% of the requests: a deletion is an entry of its own. That is 200 times the keys
+per machine of the deployment. Deleting several keys in one entry is the next step if it matters.
