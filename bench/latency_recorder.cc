@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 
 namespace tandemkv::bench {
 namespace {
@@ -29,6 +30,14 @@ std::string get_path_name(const ActionState& action) {
     return "transaction";
   }
   return step.is_write ? "strong_write" : "strong_read";
+}
+
+// The workload alone decides this, so a write that meets another by chance counts as a miss.
+bool is_conflict_free(std::span<const Step> steps, std::size_t step_index) {
+  return std::ranges::all_of(steps[step_index].operations, &OperationSpec::is_own_record) &&
+         std::ranges::none_of(steps.first(step_index), [](const Step& step) {
+           return step.is_write && step.consistency == Consistency::Causal;
+         });
 }
 
 }  // namespace
@@ -102,6 +111,11 @@ void LatencyRecorder::record_reply(const ActionState& action, const Reply& reply
   statistics.latencies_us.add_value(latency_us);
   statistics.condition_failed_count += is_condition_failed ? 1 : 0;
   statistics.fast_path_count += reply.used_fast_path ? 1 : 0;
+  if (is_strong_write &&
+      is_conflict_free(workload_.actions[action.action_index].steps, action.step_index)) {
+    ++result_.conflict_free_write_count;
+    result_.conflict_free_fast_count += reply.used_fast_path ? 1 : 0;
+  }
   if (!is_completed) {
     ++statistics.failed_count;
     ErrorStatistics& error = result_.errors[std::string(get_error_name(reply.status.code))];

@@ -75,6 +75,8 @@ void add_latencies(const RunResult& result, Json& report) {
   const LatencyStatistics& strong_writes = paths["strong_write"];
   report["fast_path_ratio"] =
       divide_or_zero(strong_writes.fast_path_count, strong_writes.latencies_us.get_count());
+  report["conflict_free_fast_path_ratio"] =
+      divide_or_zero(result.conflict_free_fast_count, result.conflict_free_write_count);
   report["failed_operation_count"] = paths["causal"].failed_count + paths["strong"].failed_count;
   report["paths"] = path_descriptions;
   report["steps"] = describe_totals(steps, seconds);
@@ -226,7 +228,7 @@ std::string format_measurements(const Json& report) {
       "Peak memory         {:.0f} MiB in the servers, {:.0f} MiB in this process\n"
       "Peak backlog        {:.0f} pending entries on one node\n"
       "WAL fsync p99       {:.0f} us\n"
-      "Fast path           {:.1f}% of single-shard strong writes\n"
+      "Fast path           {:.1f}% of single-shard strong writes, {:.1f}% of conflict-free ones\n"
       "Longest outage      {:.1f} ms on one shard\n"
       "Lost causal writes  {:.0f}\n"
       "Failed operations   {:.0f}\n",
@@ -239,8 +241,8 @@ std::string format_measurements(const Json& report) {
       get_number("generator_delay_p99_us"), get_mebibytes("peak_server_resident_bytes"),
       get_mebibytes("peak_client_resident_bytes"), get_number("peak_max_node_pending_entry_count"),
       get_number("fsync_p99_us"), 100 * get_number("fast_path_ratio"),
-      get_number("max_unavailable_ms"), get_number("lost_causal_write_count"),
-      get_number("failed_operation_count"));
+      100 * get_number("conflict_free_fast_path_ratio"), get_number("max_unavailable_ms"),
+      get_number("lost_causal_write_count"), get_number("failed_operation_count"));
   for (const auto& [code, error] : report["errors"].items()) {
     text += fmt::format("  {:<18}{}, such as: {}\n", code, error["count"].dump(),
                         error["example"].get<std::string>());

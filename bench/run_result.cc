@@ -10,7 +10,7 @@
 namespace tandemkv::bench {
 namespace {
 
-constexpr int result_format_version = 3;
+constexpr int result_format_version = 4;
 
 template <typename Element>
 void merge_vectors(std::vector<Element>& target, const std::vector<Element>& source) {
@@ -98,6 +98,8 @@ void RunResult::merge_from(const RunResult& other) {
   generator_delays_us.merge_from(other.generator_delays_us);
   idle_round_trips_us.merge_from(other.idle_round_trips_us);
   completed_count += other.completed_count;
+  conflict_free_write_count += other.conflict_free_write_count;
+  conflict_free_fast_count += other.conflict_free_fast_count;
   lost_causal_write_count += other.lost_causal_write_count;
   unknown_outcome_count += other.unknown_outcome_count;
   client_cpu_seconds += other.client_cpu_seconds;

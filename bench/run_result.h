@@ -117,6 +117,10 @@ struct RunResult {
   FineHistogram generator_delays_us;  // From the scheduled arrival to the submission.
   FineHistogram idle_round_trips_us;
   std::uint64_t completed_count = 0;  // Completed inside the measured window.
+  // Single-shard strong writes to a session's own record that follow no causal write of their
+  // action.
+  std::uint64_t conflict_free_write_count = 0;
+  std::uint64_t conflict_free_fast_count = 0;
   std::uint64_t lost_causal_write_count = 0;
   std::uint64_t unknown_outcome_count = 0;
 
@@ -135,9 +139,11 @@ struct RunResult {
                                  worker_count, run_workers, audit_workers, session_count,
                                  client_count, late_worker_count, latencies, timeline, shards,
                                  errors, notifications, generator_delays_us, idle_round_trips_us,
-                                 completed_count, lost_causal_write_count, unknown_outcome_count,
-                                 client_cpu_seconds, server_cpu_seconds, fsync_p99_us,
-                                 resource_samples, audited_record_count, ledger, violations)
+                                 completed_count, conflict_free_write_count,
+                                 conflict_free_fast_count, lost_causal_write_count,
+                                 unknown_outcome_count, client_cpu_seconds, server_cpu_seconds,
+                                 fsync_p99_us, resource_samples, audited_record_count, ledger,
+                                 violations)
 };
 
 // The versioned CBOR form of result files and of results in the cluster.

@@ -124,7 +124,13 @@ def print_costs(report: harness.Report, usage: Counters, core_count: int) -> Non
           f" checkpoints >= {count_checkpoints(usage):.0f}, backlog {usage['backlog_ratio']:.2f}")
     print(f"{format_machine(report, usage)};"
           f" resident {report['peak_server_resident_bytes'] / 1e9:.1f} GB;"
-          f" fast path {report['fast_path_ratio']:.1%}; audit {report['audit_scope']}")
+          f" audit {report['audit_scope']}")
+    shares = {"all": report["fast_path_ratio"],
+              "conflict-free": report.get("conflict_free_fast_path_ratio")} | {
+        name: step["fast_path_count"] / step["count"]
+        for name, step in report["steps"].items() if step["fast_path_count"]}
+    print("fast path:", ", ".join(
+        f"{name} {share:.1%}" for name, share in shares.items() if share is not None))
 
 
 def count_checkpoints(usage: Counters) -> float:

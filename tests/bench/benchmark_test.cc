@@ -72,6 +72,18 @@ INSTANTIATE_TEST_SUITE_P(
         PlantedFault{Fault::HighBidRefused, "highest bid did not win", "hot_auction", 1},
         PlantedFault{Fault::DamagedValue, "damaged or foreign value"}));
 
+TEST(ReportTest, CountsOnlyWritesToOwnRecordWithoutCausalPredecessorAsConflictFree) {
+  MemoryTarget target;
+  const RunResult result = run_benchmark(make_options(), target);
+  std::map<std::string, std::uint64_t> counts;  // Of single-shard strong writes, by step.
+  for (const auto& [labels, statistics] : result.latencies) {
+    counts[labels[2]] += labels[3] == "strong_write" ? statistics.latencies_us.get_count() : 0;
+  }
+  EXPECT_GT(counts["move_and_purchase.1"], 0);
+  EXPECT_GT(counts["claim_drop.0"], 0);
+  EXPECT_EQ(result.conflict_free_write_count, counts["purchase.0"]);
+}
+
 TEST(AuditTest, PassesOnCorrectStoreTwice) {
   MemoryTarget target;
   for (const char* workload_name : {"peak", "hot_auction_escrow"}) {
