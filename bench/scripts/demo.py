@@ -23,7 +23,7 @@ def main() -> int:
     with harness.start_cluster(options) as cluster:
         status = harness.run_with_failure(
             cluster,
-            ["--workload", harness.WORKLOAD_DIRECTORY / "peak.toml", "--rate", rate,
+            ["--workload", harness.WORKLOAD_DIRECTORY / "peak_recipes.toml", "--rate", rate,
              "--sessions", core_count * SESSIONS_PER_CORE, "--duration", DURATION_SECONDS,
              # With fewer cores than processes, polling would take time from the nodes.
              *(["--spin-us", 0] if core_count <= options.nodes + 1 else [])],

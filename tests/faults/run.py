@@ -10,7 +10,7 @@ from load import Load
 from network import LoopbackNetwork, Network, RoutedNetwork
 
 DEFAULT_WORKLOAD = Path(__file__).parent / "workload.toml"
-PEAK_WORKLOAD = Path(__file__).parents[2] / "bench/workloads/peak.toml"
+PEAK_WORKLOAD = Path(__file__).parents[2] / "bench/workloads/peak_recipes.toml"
 RATE_PER_THREAD = 30_000  # Recording a history slows the generator.
 
 
