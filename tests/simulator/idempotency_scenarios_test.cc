@@ -146,18 +146,22 @@ TEST_P(IdempotencyShardScenario, AppliesAgainAfterTimeToLive) {
 
 INSTANTIATE_TEST_SUITE_P(EachShard, IdempotencyShardScenario, testing::Range(0U, 3U));
 
-TEST_F(IdempotencyScenario, KeepsOutcomeAcrossPowerLossOfLeader) {
+TEST_F(IdempotencyScenario, RecoversOutcomeFromWitnesses) {
   const Request payment = Request()
                               .increment_field(get_key(), "coins", 5)
                               .set_idempotency_key(make_idempotency_key(first_shard));
   const TestSession session = open_unrecorded_session();
-  ASSERT_TRUE(execute_request(session, payment).is_ok());
+  drop_appends();
+  ASSERT_TRUE(execute_request(session, payment).used_fast_path);
   wait_for_leader().stop_process(Failure::PowerLoss);
+  run_for(1ms);  // The filter drops the Appends that are in flight.
+  get_network().end_faults();
 
   const Reply repeat = execute_from_new_client(payment);
   EXPECT_TRUE(repeat.is_repeat);
   EXPECT_EQ(repeat.results.at(0).value, "5");
   EXPECT_EQ(read_coins(), "5");
+  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
 }
 
 TEST_F(IdempotencyScenario, AnswersRepeatDespiteLocksOfFirstRequest) {

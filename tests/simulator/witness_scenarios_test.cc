@@ -18,6 +18,21 @@ TEST_F(WitnessScenario, RecoversAcknowledgedWriteThatNoFollowerLogged) {
   EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
 }
 
+TEST_F(WitnessScenario, CompletesOnFastPathWithMemberThatIsDownSinceAllNodesStarted) {
+  start_cluster();
+  std::vector<SimulatedNode*> nodes = get_followers();
+  nodes.push_back(&wait_for_leader());
+  for (SimulatedNode* node : nodes) {
+    node->stop_process(Failure::ProcessCrash);
+  }
+  for (SimulatedNode* node : std::span(nodes).subspan(1)) {
+    node->start_process();
+  }
+  run_for(3s);
+
+  EXPECT_TRUE(complete_unlogged_write(make_set(Strong, "owner", "player:42")).used_fast_path);
+}
+
 TEST_F(WitnessScenario, KeepsRecordWhileElectionsAreBlockedBeyondEveryTimer) {
   options_.settings.client_expiry = 2s;
   options_.settings.checkpoint_interval = 2s;
