@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/keys.h"
+#include "wire/fast_path.h"
 #include "wire/messages.h"
 
 namespace tandemkv::simulator {

@@ -4,7 +4,7 @@
 
 #include "common/instrumentation.h"
 #include "common/keys.h"
-#include "wire/key_deadline.h"
+#include "wire/fast_path.h"
 #include "wire/operations.h"
 
 namespace tandemkv {
@@ -41,18 +41,19 @@ bool ReplicaPoll::has_superquorum() const {
 
 bool ReplicaPoll::has_quorum() const { return counter_.has_quorum(voter_count_); }
 
+bool WitnessPolicy::decode_small_request(const ClientRequest& request) {
+  return request.operations.size() <= max_witness_request_bytes &&
+         decode_operations(request.operations, operations_).is_ok();
+}
+
 bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientRequest& request) {
   if (!context_.options.use_witnesses || route.view.term != route.term ||
-      route.voters.size() != context_.replica_count ||
-      request.operations.size() > max_witness_request_bytes ||
-      !decode_operations(request.operations, operations_).is_ok() ||
-      operations_.size() > max_witness_operation_count) {
+      route.voters.size() != context_.replica_count || !decode_small_request(request) ||
+      find_slow_reason({operations_, request.operations.size(), context_.has_cluster_version(4)}) !=
+          SlowReason::None) {
     return false;
   }
   for (const Operation& operation : operations_) {
-    if (needs_cluster_time(operation, context_.has_cluster_version(4))) {
-      return false;  // X5
-    }
     const auto hint = hint_deadlines_.find(hash_cell(operation));
     if (hint != hint_deadlines_.end() && context_.get_time() < hint->second) {
       COVER_BRANCH("client_skips_witnesses_for_contended_key");
@@ -69,8 +70,7 @@ bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientR
 }
 
 void WitnessPolicy::record_contention(const ClientRequest& request) {
-  if (request.operations.size() > max_witness_request_bytes ||
-      !decode_operations(request.operations, operations_).is_ok()) {
+  if (!decode_small_request(request)) {
     return;
   }
   if (hint_deadlines_.size() >= max_contention_hint_count) {

@@ -24,7 +24,7 @@ class ReplicaPoll {
   [[nodiscard]] Position get_view() const { return view_; }
   [[nodiscard]] const auto& get_silent_voters() const { return silent_voters_; }
   [[nodiscard]] bool has_superquorum() const;  // S3.
-  [[nodiscard]] bool has_quorum() const;       // S5: the leader had not been replaced.
+  [[nodiscard]] bool has_quorum() const;  // S5: the leader had not been replaced.
 
  private:
   Position view_;
@@ -44,6 +44,9 @@ class WitnessPolicy {
   void record_contention(const ClientRequest& request);
 
  private:
+  // Fills operations_, unless request is malformed or too large for a witness.
+  bool decode_small_request(const ClientRequest& request);
+
   ClientContext& context_;
   NodeLinks& links_;
   absl::flat_hash_map<std::uint64_t, Instant> hint_deadlines_;  // By key and field.

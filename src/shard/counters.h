@@ -9,36 +9,11 @@
 #include "common/types.h"
 #include "raft/raft_environment.h"
 #include "shard/state/entry.h"
+#include "wire/fast_path.h"
 #include "wire/refusal_reason.h"
 #include "wire/slow_request_log.h"
 
 namespace tandemkv {
-
-// Why a strong write was not fast at the leader (S2), or why a witness rejected it (S1).
-enum class SlowReason : std::uint8_t {
-  None,
-  NotStamped,
-  OldView,
-  Unverified,
-  Capacity,
-  WitnessConflict,
-  AlreadyResolved,
-  PendingDependency,
-  PendingWrite,
-  Time,
-  BadChecksum,
-};
-inline constexpr std::array slow_reason_names = {"none",
-                                                 "not_stamped",
-                                                 "old_view",
-                                                 "unverified",
-                                                 "capacity",
-                                                 "witness_conflict",
-                                                 "already_resolved",
-                                                 "pending_dependency",
-                                                 "pending_write",
-                                                 "time",
-                                                 "bad_checksum"};
 
 struct KeySample {
   std::string key;

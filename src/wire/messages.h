@@ -20,9 +20,6 @@ namespace tandemkv {
 
 inline constexpr std::uint32_t wire_version = 3;
 
-// A witness rejects a larger request, so a client sends it to the leader alone.
-inline constexpr std::size_t max_witness_operation_count = 64;
-inline constexpr std::size_t max_witness_request_bytes = 16384;
 // A request waits at a leader for at most this long. A client repeats one with a longer timeout_ms.
 inline constexpr std::uint32_t max_leader_wait_ms = 10000;
 

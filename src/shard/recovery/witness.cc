@@ -6,7 +6,7 @@
 #include "data/footprint.h"
 #include "raft/wal_records.h"
 #include "shard/request/transaction_parts.h"
-#include "wire/key_deadline.h"
+#include "wire/fast_path.h"
 #include "wire/request_checksum.h"
 
 namespace tandemkv {
@@ -55,8 +55,6 @@ SlowReason Witness::check_footprint(const ClientRequest& request, Operations ope
   if (record_count >= environment_.settings.max_shard_witness_records ||
       reservation_.get_byte_count() >= max_witness_bytes ||
       environment_.memory_budget.is_full(MemoryPool::WitnessRecords) ||
-      operations.size() > max_witness_operation_count ||
-      request.operations.size() > max_witness_request_bytes ||
       environment_.peers.get_own_state().disk.is_full()) {
     COVER_BRANCH("witness_full");
     return SlowReason::Capacity;
@@ -107,8 +105,10 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }
-  if (needs_cluster_time(operations, environment_.has_cluster_version(4))) {
-    return SlowReason::Time;
+  if (const SlowReason reason = find_slow_reason(
+          {operations, request.operations.size(), environment_.has_cluster_version(4)});
+      reason != SlowReason::None) {
+    return reason;
   }
   const WitnessRecord* record = records_.find_item(request.id);
   if (record != nullptr && record->view == request.view && record->fast_index == fast_index) {

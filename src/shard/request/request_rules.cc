@@ -6,10 +6,10 @@
 
 #include "common/instrumentation.h"
 #include "data/footprint.h"
-#include "shard/request/fast_path.h"
 #include "shard/request/key_page.h"
 #include "shard/request/request_validation.h"
 #include "shard/request/transaction_parts.h"
+#include "wire/fast_path.h"
 
 namespace tandemkv {
 namespace {
@@ -388,13 +388,17 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   const ClientRequest& request = attempt.request;
   const LogIndex index = log_.get_last_index();
   const LogIndex commit_index = raft_.get_commit_index();
-  SlowReason reason = find_slow_reason(
-      {commit_index, request.dependency.index, evaluation.last_write_index, evaluation.outcome,
-       evaluation.has_reached_size_limit, evaluation.depends_on_time || attempt.depends_on_time});
-  // A fast reply is a second copy of the result, which no pool accounts for.
-  if (reason == SlowReason::None && evaluation.result.size() > max_usual_request_bytes) {
-    reason = SlowReason::Capacity;
-  }
+  SlowReason reason =
+      find_slow_reason({.operations = attempt.operations,
+                        .request_bytes = request.operations.size(),
+                        .defers_key_deadlines = environment_.has_cluster_version(4),
+                        .commit_index = commit_index,
+                        .dependency_index = request.dependency.index,
+                        .last_write_index = evaluation.last_write_index,
+                        .outcome = evaluation.outcome,
+                        .result_bytes = evaluation.result.size(),
+                        .has_reached_size_limit = evaluation.has_reached_size_limit,
+                        .depends_on_time = evaluation.depends_on_time || attempt.depends_on_time});
   if (reason == SlowReason::None) {
     reason = witness_.record_request(request, attempt.operations, index, raft_, committed_);
   }
