@@ -23,6 +23,7 @@ std::uint64_t hash_cell(const Operation& operation) {
 void ReplicaPoll::reset_poll(Position view, const std::vector<NodeLink*>& voters) {
   view_ = view;
   voter_count_ = voters.size();
+  rejection_count_ = 0;
   silent_voters_.assign(voters.begin(), voters.end());
   counter_ = {};
 }
@@ -37,6 +38,10 @@ void ReplicaPoll::add_answer(const NodeLink& sender, Trust trust) {
 
 bool ReplicaPoll::has_superquorum() const {
   return voter_count_ - silent_voters_.size() >= get_superquorum(voter_count_);
+}
+
+bool ReplicaPoll::expects_superquorum() const {
+  return rejection_count_ + get_superquorum(voter_count_) <= voter_count_;
 }
 
 bool ReplicaPoll::has_quorum() const { return counter_.has_quorum(voter_count_); }

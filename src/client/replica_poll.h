@@ -20,15 +20,19 @@ class ReplicaPoll {
   void reset_poll(Position view = {}, const std::vector<NodeLink*>& voters = {});
   // Ignores a repeated answer, and one from outside the view.
   void add_answer(const NodeLink& sender, Trust trust);
+  // A witness has rejected the record, or cannot be reached. It may still answer.
+  void add_rejection() { ++rejection_count_; }
 
   [[nodiscard]] Position get_view() const { return view_; }
   [[nodiscard]] const auto& get_silent_voters() const { return silent_voters_; }
   [[nodiscard]] bool has_superquorum() const;  // S3.
+  [[nodiscard]] bool expects_superquorum() const;
   [[nodiscard]] bool has_quorum() const;  // S5: the leader had not been replaced.
 
  private:
   Position view_;
   std::size_t voter_count_ = 0;
+  std::size_t rejection_count_ = 0;
   absl::InlinedVector<NodeLink*, 6> silent_voters_;
   QuorumCounter counter_;
 };

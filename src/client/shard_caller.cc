@@ -171,8 +171,13 @@ void ShardCaller::poll_silent_voters(Call& call, RequestKind kind) {
   message.kind = kind;
   const NodeLink* leader = router_.get_route(message.shard).leader;
   for (NodeLink* voter : call.poll.get_silent_voters()) {
-    if (voter != leader && links_.connect_responsive_link(*voter, message.shard)) {
+    if (voter == leader) {
+      continue;
+    }
+    if (links_.connect_responsive_link(*voter, message.shard)) {
       links_.send_request(*voter, message);
+    } else {
+      call.poll.add_rejection();
     }
   }
 }
@@ -370,8 +375,10 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       break;
     case ReplyKind::Rejected:
       // The leader may consider the entry fast, and then leaves its commit to the batch window.
+      call.poll.add_rejection();
       if (const ShardRoute& route = router_.get_route(call.request.shard);
-          route.has_ready_leader() && !std::exchange(call.has_requested_flush, true)) {
+          !call.poll.expects_superquorum() && route.has_ready_leader() &&
+          !std::exchange(call.has_requested_flush, true)) {
         links_.send_request(*route.leader, {.kind = RequestKind::Flush,
                                             .shard = call.request.shard,
                                             .tag = unused_tag,

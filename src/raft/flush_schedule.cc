@@ -25,7 +25,7 @@ FlushSchedule::FlushSchedule(const ClusterConfig& config, const Clock& clock,
       clock_(clock),
       group_commit_(group_commit),
       groups_(count_groups(config), {ShardQueue(config.get_metadata_shard())}),
-      urgent_group_{ShardQueue(config.get_metadata_shard())} {}
+      urgent_shards_(config.get_metadata_shard()) {}
 
 void FlushSchedule::schedule_flush(ShardId shard) {
   const std::size_t group_index = to_integer(shard) & (groups_.size() - 1);
@@ -45,16 +45,18 @@ Instant FlushSchedule::find_window_end(std::size_t group_index) const {
 
 void FlushSchedule::schedule_urgent_flush(ShardId shard) {
   group_commit_.record_waiter(GroupCommit::own_connection);
-  urgent_group_.shards.push_shard(shard);
-  // The followers can commit without this node's disk, which may hang.
-  urgent_group_.flush_time =
-      std::min(urgent_group_.flush_time, clock_.get_time() + settings_.batch_window);
+  urgent_shards_.push_shard(shard);
+}
+
+void FlushSchedule::schedule_flush_on_stall(ShardId shard) {
+  shards_awaiting_sync_.emplace_back(group_commit_.get_open_batch(), shard);
 }
 
 Instant FlushSchedule::get_urgent_flush_time() const {
-  return urgent_group_.shards.get_size() == 0
-             ? Instant::max()
-             : std::min(urgent_group_.flush_time, group_commit_.get_ready_time());
+  if (urgent_shards_.get_size() > 0) {
+    return std::min(group_commit_.get_ready_time(), group_commit_.get_stall_time());
+  }
+  return shards_awaiting_sync_.empty() ? Instant::max() : group_commit_.get_stall_time();
 }
 
 Instant FlushSchedule::get_flush_time() const {
@@ -64,17 +66,29 @@ Instant FlushSchedule::get_flush_time() const {
 
 void FlushSchedule::take_due_shards(std::vector<ShardId>& shards) {
   shards.clear();
-  const auto take_if_due = [&, now = clock_.get_time()](Group& group, Instant flush_time) {
-    if (flush_time <= now) {
-      while (group.shards.get_size() > 0) {
-        shards.push_back(group.shards.pop_shard());
-      }
-      group.flush_time = Instant::max();
+  const Instant now = clock_.get_time();
+  const auto take_shards = [&](ShardQueue& queue) {
+    while (queue.get_size() > 0) {
+      shards.push_back(queue.pop_shard());
     }
   };
-  take_if_due(urgent_group_, get_urgent_flush_time());
+  for (; !shards_awaiting_sync_.empty(); shards_awaiting_sync_.pop_front()) {
+    if (const auto [batch, shard] = shards_awaiting_sync_.front();
+        !group_commit_.is_durable(batch)) {
+      if (!group_commit_.is_stalled()) {
+        break;
+      }
+      urgent_shards_.push_shard(shard);
+    }
+  }
+  if (get_urgent_flush_time() <= now) {
+    take_shards(urgent_shards_);
+  }
   for (Group& group : groups_) {
-    take_if_due(group, group.flush_time);
+    if (group.flush_time <= now) {
+      take_shards(group.shards);
+      group.flush_time = Instant::max();
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <utility>
 #include <vector>
 
 #include "common/config.h"
@@ -17,8 +19,11 @@ class FlushSchedule {
 
   // Early enough that every replica starts its WAL write within batch_window.
   void schedule_flush(ShardId shard);
-  // For the next group commit, which also batches the packets to the followers.
+  // For the next group commit, which also batches the packets to the followers. If this node's WAL
+  // stalls, the flush is due at once, since the followers can commit without it (S8).
   void schedule_urgent_flush(ShardId shard);
+  // Only if the WAL stalls before its open batch is durable.
+  void schedule_flush_on_stall(ShardId shard);
 
   // Replaces the contents of shards by those whose flush is due.
   void take_due_shards(std::vector<ShardId>& shards);
@@ -38,7 +43,8 @@ class FlushSchedule {
   const Clock& clock_;
   GroupCommit& group_commit_;
   std::vector<Group> groups_;  // Their windows end at evenly spaced instants.
-  Group urgent_group_;
+  ShardQueue urgent_shards_;
+  std::deque<std::pair<BatchNumber, ShardId>> shards_awaiting_sync_;  // In the order of batches.
 };
 
 }  // namespace tandemkv

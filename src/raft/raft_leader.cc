@@ -115,6 +115,11 @@ void RaftLeader::flush_log() {
   const LogIndex last_index = state_.get_log().get_last_index();
   Append header = make_header();
   const bool has_new_epoch = std::exchange(sent_epoch_, header.epoch) != header.epoch;
+  if (fast_index_ > std::max(expedited_index_, state_.get_commit_index()) &&
+      environment_.group_commit.is_stalled()) [[unlikely]] {
+    COVER_BRANCH("S8_commit_replaces_fast_reply");
+    is_flush_awaited_ = true;
+  }
   header.is_awaited = std::exchange(is_flush_awaited_, false) || has_new_epoch;
   expedited_index_ = header.is_awaited ? last_index : expedited_index_;
   if (flushed_index_ < last_index || header.is_awaited) {
@@ -164,6 +169,11 @@ void RaftLeader::expedite_commit(LogIndex index) {
     is_flush_awaited_ = true;
     environment_.flush_schedule.schedule_urgent_flush(state_.get_shard());
   }
+}
+
+void RaftLeader::expedite_commit_on_stall(LogIndex index) {
+  fast_index_ = index;
+  environment_.flush_schedule.schedule_flush_on_stall(state_.get_shard());
 }
 
 // A session that has seen a later leader of this shard carries an epoch that no quorum will confirm

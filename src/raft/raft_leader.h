@@ -30,6 +30,8 @@ class RaftLeader {
   // A request waits for the commit of index, so neither its flush nor the members' replies wait for
   // the end of a batch window.
   void expedite_commit(LogIndex index);
+  // S8. A fast reply for index waits for this node's WAL. Expedites the commit if that stalls.
+  void expedite_commit_on_stall(LogIndex index);
   // Tells the followers within a batch window once index commits.
   void announce_commit(LogIndex index) { announced_index_ = std::max(announced_index_, index); }
 
@@ -130,6 +132,7 @@ class RaftLeader {
   LogIndex replicated_index_ = 0;
   LogIndex announced_index_ = 0;
   LogIndex expedited_index_ = 0;  // The members were asked to answer at once for the log up to it.
+  LogIndex fast_index_ = 0;       // The argument of the last expedite_commit_on_stall.
   bool is_flush_awaited_ = false;
   Epoch confirmed_epoch_ = Epoch::None;
   Epoch served_epoch_ = Epoch::None;

@@ -353,11 +353,13 @@ void Replica::handle_witness_request(ConnectionId connection, const ClientReques
                                      Operations operations) {
   const SlowReason reason = record_request(request, operations);
   ++environment_.counters.witness_verdicts[to_integer(reason)];
-  if (reason != SlowReason::None) {
+  // S8. A rejection promises nothing, so the acceptance may follow it after the stall.
+  if (reason != SlowReason::None || environment_.group_commit.is_stalled()) {
     environment_.transport.send_message(connection, make_reply(ReplyKind::Rejected, request));
-    return;
   }
-  environment_.group_commit.send_after_sync(connection, make_reply(ReplyKind::Accepted, request));
+  if (reason == SlowReason::None) {
+    environment_.group_commit.send_after_sync(connection, make_reply(ReplyKind::Accepted, request));
+  }
 }
 
 void Replica::handle_time_change() {

@@ -12,11 +12,18 @@ namespace {
 constexpr Duration max_write_interval = std::chrono::milliseconds(1);
 // A disk takes longer for these bytes than for the sync, so a larger batch saves little either.
 constexpr std::size_t max_waiting_bytes = 512 * kibibyte;
+// About the time of a commit by the followers, so an earlier one would seldom be the faster path.
+constexpr Duration min_stall_duration = std::chrono::milliseconds(1);
 
 }  // namespace
 
 Duration GroupCommit::get_max_write_delay() const {
   return std::min({settings_.batch_window / 5, settings_.pacing_interval, max_write_interval});
+}
+
+Instant GroupCommit::get_stall_time() const {
+  const Duration duration = std::max(2 * get_median_write_duration(), min_stall_duration);
+  return is_writing() ? write_time_ + std::min(duration, settings_.batch_window) : Instant::max();
 }
 
 Instant GroupCommit::start_due_write(std::int64_t time_ms) {

@@ -65,6 +65,10 @@ class GroupCommit {
   [[nodiscard]] Instant get_ready_time() const {
     return is_writing() ? Instant::max() : batch_timer_.get_start_time(timing_);
   }
+  // When the write in progress has taken so long that requests should not wait for it.
+  // Instant::max() without one.
+  [[nodiscard]] Instant get_stall_time() const;
+  [[nodiscard]] bool is_stalled() const { return clock_.get_time() >= get_stall_time(); }
   // Call in each iteration. Starts to write the open batch if it is due. Returns when it will be,
   // or Instant::max() if it is empty or waits for the write in progress.
   // The batch ends with time_ms, for the history.

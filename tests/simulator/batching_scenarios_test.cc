@@ -118,6 +118,95 @@ TEST_F(BatchingScenario, UrgentFlushReachesFollowersWhileWalWriteOfLeaderHangs) 
   EXPECT_FALSE(group_commit.is_durable(hung_batch));
 }
 
+// The window is far longer than a commit, so only S8 completes a write before its end.
+class StalledWalScenario : public BatchingScenario {
+ protected:
+  StalledWalScenario() { options_.settings.batch_window = 20ms; }
+
+  void start_session() {
+    start_cluster();
+    session_ = open_session();
+    write_value("field", "value");
+  }
+  // Returns at the start of a batch window, which the flush of a causal write reveals.
+  void wait_for_window_start() {
+    const auto append_count = count_messages<Append>([](const Envelope&, const Append& append) {
+      return append.shard == first_shard && !append.run.entries.empty();
+    });
+    ASSERT_TRUE(execute_request(open_session(), make_set(Causal, "window", "value")).is_ok());
+    wait_until("the window ends", [&] { return *append_count > 0; });
+  }
+  void expect_early_commit(std::string_view field) {
+    const PendingReply write = submit_request(session_, make_set(Strong, field, "value"));
+    run_for(1ms + 6 * NetworkConditions().max_latency + 4 * SimulatedNode::normal_disk_latency);
+    ASSERT_TRUE(write->has_value());
+    EXPECT_TRUE(wait_for_reply(write).is_ok());
+    EXPECT_FALSE(wait_for_reply(write).used_fast_path);
+  }
+
+  TestSession session_;
+};
+
+TEST_F(StalledWalScenario, FollowersCommitFastWritesOfLeaderWhoseWalStalls) {
+  start_session();
+  wait_for_window_start();
+  run_for(3ms);  // The WAL writes of that flush end.
+  wait_for_leader().get_storage().set_extra_latency(DiskOperation::WalWrite, 50ms);
+
+  expect_early_commit("starts_the_stall");
+  expect_early_commit("arrives_in_the_stall");
+}
+
+TEST_F(StalledWalScenario, CommitsEarlyIfWitnessStallsWhileAnotherIsDown) {
+  start_session();
+  const auto followers = get_followers();
+  followers[0]->stop_process(Failure::ProcessCrash);
+  run_for(1s);
+  followers[1]->get_storage().set_extra_latency(DiskOperation::WalWrite, 50ms);
+  wait_for_window_start();
+  run_for(3ms);
+  ASSERT_TRUE(followers[1]->get_node().get_group_commit().is_stalled());
+
+  expect_early_commit("owner");
+}
+
+TEST_F(StalledWalScenario, StaysOnFastPathIfOneWitnessStalls) {
+  start_session();
+  SimulatedNode& witness = *get_followers()[0];
+  witness.get_storage().set_extra_latency(DiskOperation::WalWrite, 50ms);
+  wait_for_window_start();
+  run_for(3ms);
+  ASSERT_TRUE(witness.get_node().get_group_commit().is_stalled());
+  const auto flush_count =
+      count_messages<ClientRequest>([&](const Envelope& envelope, const ClientRequest& request) {
+        return envelope.source == &session_.get_host() && request.kind == RequestKind::Flush;
+      });
+
+  EXPECT_TRUE(execute_request(session_, make_set(Strong, "owner", "value")).used_fast_path);
+  run_for(1ms);
+  EXPECT_EQ(*flush_count, 0);
+}
+
+TEST_F(StalledWalScenario, StaysOnFastPathIfAllDisksAreAlwaysSlow) {
+  start_session();
+  std::vector<SimulatedNode*> nodes = get_followers();
+  nodes.push_back(&wait_for_leader());
+  for (SimulatedNode* node : nodes) {
+    node->get_storage().set_extra_latency(DiskOperation::WalWrite, 3ms);
+  }
+  for (int count = 0; count < 200; ++count) {  // The median follows.
+    write_value("field", "value");
+  }
+  wait_for_window_start();
+  run_for(8ms);
+  const auto awaited_count = count_messages<Append>([](const Envelope&, const Append& append) {
+    return append.shard == first_shard && append.is_awaited;
+  });
+
+  EXPECT_TRUE(execute_request(session_, make_set(Strong, "owner", "value")).used_fast_path);
+  EXPECT_EQ(*awaited_count, 0);
+}
+
 TEST_F(BatchingScenario, RequestDoesNotWaitForTheLateRepliesToAnEarlierFlush) {
   options_.settings.batch_window = 20ms;
   start_cluster();

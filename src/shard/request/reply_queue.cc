@@ -45,6 +45,7 @@ void ReplyQueue::send_read_reply(ReplyAddress address, ClientReply reply, ByteBu
 void ReplyQueue::send_reply_after_sync(ReplyAddress address, ClientReply reply) {
   complete_reply(address, reply);
   environment_.group_commit.send_after_sync(address.connection, reply);
+  leader_.expedite_commit_on_stall(reply.index);
 }
 
 void ReplyQueue::send_reply_after_commit(ReplyAddress address, const ClientReply& reply,
