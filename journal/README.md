@@ -11,6 +11,8 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [core-structure](protocol/core-structure.md): The structure of the replication core
 - [batching-and-polling](protocol/batching-and-polling.md): The batch window, polling, and what flushes at once
 - [witness-sync](protocol/witness-sync.md): One sync or two for a witness record and its entry
+- [fast-path-share](protocol/fast-path-share.md): Why a fifth of strong writes miss the fast path
+- [stalled-wal](protocol/stalled-wal.md): Hedging around a stalled WAL
 - [fast-prepares](protocol/fast-prepares.md): Prepares on the fast path
 - [parallel-commit](protocol/parallel-commit.md): A trade in one round trip
 - [cross-shard-barrier](protocol/cross-shard-barrier.md): The cost of the barrier between a session's writes to two shards
@@ -125,6 +127,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [performance-0.2](measurement/performance-0.2.md): The measurements of version 0.2.0
 - [release-comparison](measurement/release-comparison.md): Version 0.3.0 against 0.2.0 on one machine
 - [cost-of-fixes](measurement/cost-of-fixes.md): What the fixes after `7050c8d` and after 0.3.3 cost the main job
+- [reference-run](measurement/reference-run.md): The reference run's method, and the baseline of 0.3.3
 - [single-machine-limits](measurement/single-machine-limits.md): The roofline of one machine
 - [multi-machine](measurement/multi-machine.md): What separate machines showed
 - [rebuild-at-size](measurement/rebuild-at-size.md): What restarted and slowed a large rebuild, where disk space levels off, and why saves are refused
