@@ -136,12 +136,20 @@ class StalledWalScenario : public BatchingScenario {
     ASSERT_TRUE(execute_request(open_session(), make_set(Causal, "window", "value")).is_ok());
     wait_until("the window ends", [&] { return *append_count > 0; });
   }
+  std::shared_ptr<const int> count_awaited_appends() {
+    return count_messages<Append>([](const Envelope&, const Append& append) {
+      return append.shard == first_shard && append.is_awaited;
+    });
+  }
   void expect_early_commit(std::string_view field) {
+    // A follower answers any other Append at once only if its link is idle.
+    const auto awaited_count = count_awaited_appends();
     const PendingReply write = submit_request(session_, make_set(Strong, field, "value"));
     run_for(1ms + 6 * NetworkConditions().max_latency + 4 * SimulatedNode::normal_disk_latency);
     ASSERT_TRUE(write->has_value());
     EXPECT_TRUE(wait_for_reply(write).is_ok());
     EXPECT_FALSE(wait_for_reply(write).used_fast_path);
+    EXPECT_GT(*awaited_count, 0);
   }
 
   TestSession session_;
@@ -199,9 +207,7 @@ TEST_F(StalledWalScenario, StaysOnFastPathIfAllDisksAreAlwaysSlow) {
   }
   wait_for_window_start();
   run_for(8ms);
-  const auto awaited_count = count_messages<Append>([](const Envelope&, const Append& append) {
-    return append.shard == first_shard && append.is_awaited;
-  });
+  const auto awaited_count = count_awaited_appends();
 
   EXPECT_TRUE(execute_request(session_, make_set(Strong, "owner", "value")).used_fast_path);
   EXPECT_EQ(*awaited_count, 0);
