@@ -28,7 +28,8 @@ def main() -> int:
              # With fewer cores than processes, polling would take time from the nodes.
              *(["--spin-us", 0] if core_count <= options.nodes + 1 else [])],
             harness.Failure(delay_seconds=DURATION_SECONDS / 3))
-    print("The longest outage is the failover time. The latencies include the failover.")
+    print("The longest outage is the failover time. The latencies include the failover, and any"
+          " stall of the one disk that all nodes share.")
     return status
 
 

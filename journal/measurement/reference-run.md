@@ -16,7 +16,7 @@ The change corrects the measurement. **It is no gain of the product**, so all la
 
 ## The baseline
 
-`3fa47af` with its own client and generator, on two idle 32-core VMs (AMD EPYC, one virtual disk). The host stole at most 0.08 cores. Every full audit passed.
+`3fa47af` with its own client and generator, on three idle 32-core VMs (AMD EPYC, one virtual disk). The host stole at most 0.08 cores. Every full audit passed.
 Each row is **one** search with steps of 7 or 8 s, after a rest of 10 s (25 s for the reference shape). Cells are operations/s per core, and the causal and strong p99 in ms.
 
 | Shape, workload | Cores | Highest step within the limits | Next step, or the lowest |
@@ -35,11 +35,14 @@ Each row is **one** search with steps of 7 or 8 s, after a rest of 10 s (25 s fo
 The release pins its loops only from 8 cores on. Why 7 cores were worse than 5 and 6 in all three searches is not known.
 The reference shape's search lasted 40 s, which is too short for the disk's stalls and for merges, so its figure is an upper bound.
 
-**A search overstates the rate.** Full runs of the dense shape with `peak.toml` on 8 cores:
+**A search overstates the rate.** Two full runs of the dense shape with `peak.toml` on 8 cores both missed, so no rate of the release is confirmed. Lower rates were not run.
 
 | Per core | Causal; strong p99, ms | Median p99 of 100 ms | CPU, µs/operation | Packets | Checkpoints per node | |
 |---|---|---|---|---|---|---|
 | 9,750 | **3.6; 7.3** | 0.90; 3.3 | 57.1 | 3.86 | 5 | Missed. The worst intervals were in the last 15 s |
+| 7,750 | **2.1**; 4.7 | 0.64; 2.6 | 63.2 | 3.97 | 4 | Missed. The worst intervals were in the last 40 s |
+
+In both, the causal path has the late peaks of about 20 ms too, so they are not the WAL's stalls. Merges, which a search never reaches, are the suspect. That was not verified.
 
 The small shape, for 15 s and so without a checkpoint:
 
@@ -59,3 +62,20 @@ The small shape, for 15 s and so without a checkpoint:
 | 100,000 | 1.76 | 1.31; 4.7 |
 
 The p99s do not rise steadily with the rate, and [earlier runs](peer-comparison.md) found the two equal. So this search does not show that the release is ahead.
+
+## The demo's strong p99 of 233 ms
+
+One run of `make demo` on 0.3.3 showed that beside a failover of 55 ms. **It did not recur, so its cause is inferred.** These runs have the demo's load for 32 cores, 192,000 operations/s:
+
+| Machine | Causal; strong p99, ms | Failover, ms | Intervals of 100 ms with a high strong p99 |
+|---|---|---|---|
+| Idle, disk | 0.66; 4.2 and 0.74; 3.8 | 39 and 51 | Above 12 ms: only the failover's |
+| Idle, disk with 2 GB of dirty pages, as after a build | 1.1; 8.8 | 61 | Not recorded |
+| Busy, 12 cores, disk | 1.9; 10 and 2.2; 15 | 77 and 80 | Above 30 ms: the failover's, and one and three of about 50 ms with a causal p99 of 1 to 3 ms |
+| Busy, 12 cores, tmpfs | 3.3; 4.2 | 41 | Above 30 ms: only the failover's |
+
+- The failover cannot be the cause. It delays a fifth of the shards for 55 ms of 15 s, which is under 0.2% of the strong requests, and in every run it shows in one interval.
+- A p99 of 233 ms needs all strong requests to stop for about 0.4 s. Pauses that spare the causal path appeared only on the disk, which all five nodes share, so no replica can commit in place of another.
+- The guess that the build's dirty pages cause such a stall was not confirmed: they doubled the p99, in one run.
+
+The demo still starts directly after its load, since a rest would more than double its duration. Its last line now names the shared disk.

@@ -17,6 +17,8 @@ Dense shape on tmpfs with 250 µs per WAL write, one run of 15 s each, on a busy
 With `peak.toml` at 60,000/s, `3fa47af`'s leaders gave 43,940 fast verdicts, 4,521 of `pending_dependency`, 452 of `pending_write` and 8 of `not_stamped`. The workload has 4,500 `move_and_purchase` in that time.
 So **one action explains 16.5 of the 20 points, and real conflicts most of the rest.** The benchmark now reports `conflict_free_fast_path_ratio` beside the total.
 
+On an idle VM at 60,000/s, that share is 99% for `peak.toml`, and 94% for `peak_recipes.toml` with one node down.
+
 ## The purchase after a move
 
 If the purchase survives a failover, the move must too (P3). The move is only in the leader's memory.

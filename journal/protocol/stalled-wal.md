@@ -28,3 +28,20 @@ Dense shape, `peak.toml`, 30,000/s on 8 cores, tmpfs with 250 µs per WAL write 
 The third row flushes whenever any witness stalls, and those commits overtake the fast path for no gain. So a client now flushes only when rejections and unreachable witnesses leave no superquorum.
 
 A witness that refuses the record during a stall was not built. It would turn the fast path off for a disk whose writes always take longer than `batch_window`.
+
+## Result
+
+The same model at 60,000/s on an idle 32-core VM, in alternating runs of 12 s with at most 0.01 stolen cores:
+
+| | Strong p99 without stalls, ms | With stalls | Ratio | Conflict-free writes that were fast |
+|---|---|---|---|---|
+| With S8 | 2.18; 2.18; 2.30 | 2.40; 2.27; 2.72 | **1.10; 1.04; 1.18** | 99% without stalls, 95% with |
+| `3fa47af`, one run | | 6.59 | | |
+| With S8, one node down and `peak_recipes.toml`, one run | 5.12 | 6.46 | **1.26** | 94% without stalls, 82% with |
+
+The target of 1.2 holds with five replicas, and is missed with four.
+
+## Cost
+
+On a disk that all nodes share, every replica stalls together, so the commit gains nothing and sometimes overtakes the fast path. On a busy machine without modelled stalls, the conflict-free share was 98.8% without hedging and 94.6% with the third option above,
+though the second run also lost three times as much to the host. The demo, on one disk with a sync p99 of 6.7 ms and through its failover, had 89.9% with the final design. The cost in CPU time was not measured alone.
