@@ -7,6 +7,14 @@
 #include "common/instrumentation.h"
 
 namespace tandemkv {
+namespace {
+
+// B3. An entry costs the leader about 0.6 us to send, commit and answer, so a backlog takes a sixth
+// of its loop, in steps of 0.15 ms (journal/network/catch-up-slices.md).
+constexpr LogIndex min_backlog_entries = 4096;
+constexpr LogIndex slice_entries_per_millisecond = 256;
+
+}  // namespace
 
 FollowerLink::FollowerLink(const RaftEnvironment& environment, const Log& log, NodeId member)
     : node(member),
@@ -78,6 +86,9 @@ void FollowerLink::send_entries(Append& header, LogIndex last_index, bool needs_
   }
   needs_contact = std::exchange(has_new_probe_, false) || needs_contact;
   const PeerState& peer = environment_->peers.get_peer(node);
+  last_index = limit_backlog(last_index);
+  // The reply starts the next slice, so it must not wait for a batch window.
+  const bool was_awaited = std::exchange(header.is_awaited, header.is_awaited || slice_end_ != 0);
   while (gets_entries() && next_index_ <= last_index && next_index_ > log_->get_base_index() &&
          !is_probing_ && peer.is_alive) {
     const std::size_t max_bytes = peer.window->request_bytes(header.shard);
@@ -89,9 +100,42 @@ void FollowerLink::send_entries(Append& header, LogIndex last_index, bool needs_
     send_run(peer, header, run_end);
     needs_contact = false;
   }
+  header.is_awaited = was_awaited;
   if (needs_contact) {
     send_header(header, true);
   }
+}
+
+// B3. The window would pass 8 MiB of small entries at once, and to log and apply those stops each
+// replica's loop for tens of milliseconds. A slice includes the growth of the log since the last
+// one, so the follower gains under any load.
+LogIndex FollowerLink::limit_backlog(LogIndex last_index) {
+  if (slice_end_ == 0 && std::min(last_index, aged_log_end_) < next_index_ + min_backlog_entries)
+      [[likely]] {
+    return last_index;
+  }
+  if (is_probing_ || next_index_ <= log_->get_base_index()) {
+    slice_end_ = 0;
+    return last_index;
+  }
+  const Instant now = environment_->clock.get_time();
+  const auto elapsed_us = static_cast<LogIndex>(std::max(now - slice_time_, Duration(0)).count());
+  // With nothing in flight, no reply would start the next slice.
+  if (slice_end_ == 0 || elapsed_us >= 1000 || match_index + 1 >= next_index_) {
+    COVER_BRANCH("B3_backlog_sliced");
+    const LogIndex growth = log_->get_last_index() - slice_log_end_;
+    const LogIndex gain = std::clamp(elapsed_us * slice_entries_per_millisecond / 1000,
+                                     slice_entries_per_millisecond, min_backlog_entries);
+    slice_end_ =
+        next_index_ - 1 + (slice_end_ == 0 ? slice_entries_per_millisecond : growth + gain);
+    slice_log_end_ = log_->get_last_index();
+    slice_time_ = now;
+  }
+  if (slice_end_ >= last_index) {
+    slice_end_ = 0;
+    return last_index;
+  }
+  return slice_end_;
 }
 
 void FollowerLink::send_run(const PeerState& peer, Append& header, LogIndex last_index) {
@@ -187,6 +231,7 @@ void FollowerLink::handle_peer_change() {
 bool FollowerLink::run_timers(Epoch proposed_epoch) {
   const Instant now = environment_->clock.get_time();
   const Settings& settings = environment_->settings;
+  aged_log_end_ = std::exchange(tick_log_end_, log_->get_last_index());
   if (const PeerState& peer = environment_->peers.get_peer(node); !peer.is_alive) {
     if (now - peer.change_time > settings.get_shard_timeout()) {
       end_snapshot();

@@ -102,6 +102,8 @@ class FollowerLink {
     header.view_boot_id = match_index < header.view_index ? view_boot_id : BootId::None;
   }
   void handle_mismatch(const AppendReply& reply);
+  // Returns the last of the entries up to last_index that may be sent now.
+  LogIndex limit_backlog(LogIndex last_index);
 
   // Pointers, so that links can move within a vector.
   const RaftEnvironment* environment_;
@@ -110,6 +112,10 @@ class FollowerLink {
   LogIndex sent_commit_index_ = 0;
   LogIndex previous_run_end_ = 0;  // The entries up to it have left the link's window.
   LogIndex streamed_index_ = 0;    // The last entry that was sent beside the present snapshot.
+  LogIndex tick_log_end_ = 0;      // The last index of the log at the last tick.
+  LogIndex aged_log_end_ = 0;      // The same at the tick before.
+  LogIndex slice_end_ = 0;         // B3: of the present slice of a backlog. 0 without a backlog.
+  LogIndex slice_log_end_ = 0;     // The last index of the log at the start of that slice.
   bool is_probing_ = false;  // No entries are sent until the follower confirms next_index_ - 1.
   bool has_new_probe_ = false;
   bool is_reply_awaited_ = true;
@@ -117,6 +123,7 @@ class FollowerLink {
   bool is_behind_log_ = false;
   bool is_receiving_snapshot_ = false;
   bool is_streaming_ = false;
+  Instant slice_time_;
   Instant reply_time_;
   Instant contact_time_;  // Of the last message that asked for a reply.
 };
