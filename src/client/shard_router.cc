@@ -41,6 +41,16 @@ Duration get_lookup_interval(const ShardRoute& route, Instant now) {
       min_lookup_interval, max_lookup_interval);
 }
 
+// H9. A ShardInfo is the first answer on each connection, and the only way in which a node stops
+// being a voter. An application that is connected only to its shards' voters needs no timer.
+bool may_leave_idle_link(const ShardRoute& route, const NodeLink& sender, const ShardInfo& info) {
+  const bool is_from_used_voter =
+      route.is_used && info.view.is_set() && info.view >= route.view &&
+      std::ranges::count(info.voters, sender.node, &NodeAddress::node) != 0;
+  return (!sender.is_ready && !is_from_used_voter) ||
+         (route.view.is_set() && info.view > route.view);
+}
+
 absl::InlinedVector<NodeLink*, 8> list_replicas(const ShardRoute& route) {
   absl::InlinedVector<NodeLink*, 8> replicas(route.placement.begin(), route.placement.end());
   for (NodeLink* voter : route.voters) {
@@ -175,7 +185,9 @@ void ShardRouter::add_call(ShardId shard) {
 
 void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   ShardRoute& route = routes_[to_integer(info.shard)];
-  schedule_idle_check();  // This is the first answer on each connection, and it changes routes.
+  if (context_.is_in_node || may_leave_idle_link(route, sender, info)) {
+    schedule_idle_check();
+  }
   if (!context_.is_in_node &&
       (contradicts_leader(info, {route.term, route.leader_boot_id}) ||
        omits_logged_term(info, route.logged_term) ||
