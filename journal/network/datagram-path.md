@@ -37,7 +37,7 @@ Falling back to TCP and moving to it also keep the connection's id this way.
 | A busy client reconnects over TCP | A close looks like a failure of the node: calls become uncertain and subscriptions restart. The stream moves under the open connection (M9). The trigger is bytes, since small packets are cheaper over UDP at any rate |
 | Reopen a stream after 2^23 packets | For the same reason, a cipher must derive its keys from the packet number |
 | A window of 10 packets | 32. TCP's kernel acknowledges while a game is in its frame, but a stream waits for the next poll, so each further window of a 30 KB login would cost a frame |
-| A node's send timeout applies to all output | Only if the window is full. A commit notice would otherwise close the connection of each client that pauses for 10 s |
+| A node's send timeout applies to all output | Only if further output waits. A commit notice would otherwise close the connection of each client that pauses for 10 s |
 | A crashed client's stream ends after an idle hour | A keepalive every 30 s finds it by ICMP, and keeps the entries of firewalls |
 | Fall back after 1 to 3 s | After 300 ms. The client closes a connection that is silent for 2 s, so it would never have got there |
 | A read limit per stream and iteration | None. All streams share one queue in the kernel, so only the window of 64 packets bounds one client's burst |
@@ -46,6 +46,8 @@ Falling back to TCP and moving to it also keep the connection's id this way.
 
 - Packet numbers make the round trip of a retransmission unambiguous, so Karn's rule seemed needless. But a stalled receiver reads the original and the copy together, and the short sample
   ended the backoff: each exchange with a client that polls slowly had a retransmission.
+- A window in bytes seemed equal to one in packets. But a leader that clients could not reach fitted 230 pings into its last packet of window. They arrived, so no client reported it,
+  and the handover (H4) took 7.4 and 7.9 s where TCP took 1.0. No new bytes are now sent between a timeout and an acknowledgement.
 - `std::ranges::copy` of GCC 12 copies bytes one by one. It took 1.3% of the nodes' time.
 - A field after the map in `ClusterDescription` would be misread once the map grows. The setting travels among the map's settings instead.
 

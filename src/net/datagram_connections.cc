@@ -53,7 +53,7 @@ ConnectionId DatagramConnections::open_connection(const std::string& address, No
   return opener_.open_connection(
       address, handler, [this, target](TcpConnection& connection, const Endpoint& endpoint) {
         if (is_ticket_expected()) {
-          connection.stream_origin = std::make_unique<StreamOrigin>(endpoint);
+          connection.stream_origin = std::make_unique<StreamOrigin>(StreamOrigin{endpoint});
           waiting_connections_.emplace_back(connection.id, target);
           return true;
         }
@@ -106,7 +106,7 @@ bool DatagramConnections::open_stream(TcpConnection& connection, const Endpoint&
   connection.stream = port_.get_endpoint().open_stream(
       address, target, connection.id,
       authenticator_ != nullptr && has_opened_stream_ ? queued_open_timeout : open_timeout);
-  connection.stream_origin = std::make_unique<StreamOrigin>(endpoint);
+  connection.stream_origin = std::make_unique<StreamOrigin>(StreamOrigin{endpoint});
   fallback_count_ += connection.stream != nullptr ? 0 : 1;
   return connection.stream != nullptr;
 }

@@ -79,6 +79,19 @@ TEST_F(DatagramScenario, ClientUsesTcpIfNoDatagramPasses) {
   get_datagrams().set_packet_filter({});
 }
 
+// H4: the leader's pings still reach the client, and must not look like answers for long.
+TEST_F(DatagramScenario, LeaderThatClientsCannotReachHandsOver) {
+  start_cluster();
+  const TestSession session = open_session();
+  get_network().block_route(session.get_host(), wait_for_leader().get_host());
+  const PendingReply first_reply = submit_request(session, make_get(Strong, "owner"));
+  for (Duration duration{}; duration < 1500ms; duration += 10ms) {
+    submit_request({session.client, session.client->open_session()}, make_get(Strong, "owner"));
+    run_for(10ms);
+  }
+  EXPECT_TRUE(*first_reply && (*first_reply)->is_ok());
+}
+
 TEST_F(DatagramScenario, IcmpErrorStartsFailoverAtOnce) { EXPECT_LT(measure_failover(), 80ms); }
 
 TEST_F(DatagramScenario, LookupStartsFailoverWithoutIcmp) {

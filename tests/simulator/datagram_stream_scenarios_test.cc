@@ -133,6 +133,17 @@ TEST_P(DatagramStreamScenario, HalvesWindowOnceForGapAndSendsOnePacketAfterTimeo
   EXPECT_GE(gaps.back(), 1s);
 }
 
+TEST_P(DatagramStreamScenario, SendsNoNewBytesBetweenTimeoutAndAcknowledgement) {
+  open_stream();
+  send_bytes(node_, "first");
+  pair_.advance_time(100ms);
+  node_.packets.clear();
+  send_bytes(node_, "second");
+  EXPECT_TRUE(node_.packets.empty());
+  pair_.run_for(1s);
+  EXPECT_EQ(client_.input, "firstsecond");
+}
+
 TEST_P(DatagramStreamScenario, StopsRetransmittingOnceItHasMeasuredLongRoundTrip) {
   open_stream();
   const auto exchange_slowly = [&] {
@@ -198,6 +209,13 @@ TEST_P(DatagramStreamScenario, ResetsPacketFromAnotherAddress) {
   EXPECT_EQ(node_.last_destination, other_address);
   pair_.deliver_packets(node_);
   EXPECT_EQ(client_.end, StreamEnd::Reset);
+}
+
+TEST_P(DatagramStreamScenario, OpensAlthoughClientFirstRunsItsLoopAfterTimeout) {
+  client_.stream = client_.endpoint.open_stream(node_.address, NodeId{1}, ConnectionId{1}, 300ms);
+  pair_.time += 1s;
+  pair_.run_for(2ms);
+  EXPECT_TRUE(client_.is_open);
 }
 
 TEST_P(DatagramStreamScenario, RefusesOpensBeyondHalfOpenLimit) {

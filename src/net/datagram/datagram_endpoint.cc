@@ -230,7 +230,7 @@ DatagramEndpoint::Slot& DatagramEndpoint::allocate_slot(bool is_inbound,
       StreamId{std::max(random_bits / max_stream_count, std::uint64_t{1}) * max_stream_count +
                index},
       address};
-  slot.handshake = std::make_unique<Handshake>(context_.clock.get_time() + timeout);
+  slot.handshake = std::make_unique<Handshake>(Handshake{context_.clock.get_time() + timeout});
   ++context_.counters.stream_count;
   touch_slot(slot);
   return slot;
@@ -278,12 +278,14 @@ void DatagramEndpoint::schedule_timer(Slot& slot) {
 void DatagramEndpoint::run_slot_timers(Slot& slot) {
   const Instant now = context_.clock.get_time();
   Handshake* const handshake = slot.handshake.get();
-  if (handshake != nullptr ? now >= handshake->deadline : slot.stream.has_timed_out()) {
-    COVER_BRANCH("datagram_stream_times_out");
-    end_stream(slot, StreamEnd::Timeout);
-  } else if (handshake != nullptr && now >= handshake->repeat_time) {
+  if (handshake != nullptr && handshake->repeat_time <= std::min(now, handshake->deadline)) {
+    // The time for which the program has not run its loop says nothing about the node.
+    handshake->deadline += now - handshake->repeat_time;
     handshake->repeat_time = now + (handshake->repeat_delay *= 2);
     send_handshake(slot);
+  } else if (handshake != nullptr ? now >= handshake->deadline : slot.stream.has_timed_out()) {
+    COVER_BRANCH("datagram_stream_times_out");
+    end_stream(slot, StreamEnd::Timeout);
   } else if (slot.state == State::Open) {
     slot.stream.retransmit_if_due(context_);
   }

@@ -28,8 +28,10 @@ std::size_t DatagramStream::write_bytes(DatagramContext& context, std::string_vi
     congestion_.restart_window(now, now - write_time_);
   }
   write_time_ = now;
-  const std::size_t byte_count =
-      next_offset_ == get_sent_offset() ? std::min(bytes.size(), get_window_room()) : 0;
+  // M7: after a timeout, the window is one packet, however short. Further frames would also tell a
+  // client whose own packets are lost that the node still answers it (H4).
+  const bool is_recovering = timeout_count_ > 0 || next_offset_ < get_sent_offset();
+  const std::size_t byte_count = is_recovering ? 0 : std::min(bytes.size(), get_window_room());
   is_blocked_ = byte_count < bytes.size();
   buffer_.append_bytes(bytes.substr(0, byte_count));
   // M4: the client repeats its request until it has this output, so that needs no timer.
@@ -197,8 +199,8 @@ void DatagramStream::send_segments(DatagramContext& context, bool is_retransmiss
   while (!bytes.empty()) {
     const std::string_view segment = bytes.substr(0, get_segment_bytes());
     bytes.remove_prefix(segment.size());
-    const bool fills_window =
-        bytes.empty() && (is_blocked_ || next_offset_ + segment.size() < get_sent_offset());
+    const bool fills_window = bytes.empty() && (is_blocked_ || timeout_count_ > 0 ||
+                                                next_offset_ + segment.size() < get_sent_offset());
     // M5: of an exempt output, only the last packet may stop the client's timer.
     if (bytes.empty() || flags != 0) {
       reported_offset_ = received_offset_;

@@ -84,8 +84,8 @@ class DatagramStream {
   [[nodiscard]] bool has_discarded_input() const { return has_discarded_input_; }
   // For retransmit_if_due and send_due_acknowledgement.
   [[nodiscard]] Instant get_deadline() const { return std::min(ack_time_, retransmit_time_); }
-  // True if the other side has accepted nothing for about 10 s, while output waits for the window
-  // or is a client's. A node keeps a notice for a client that does not run its loop.
+  // True if the other side has accepted nothing for about 10 s, while further output waits or
+  // this side is a client. A node keeps a notice for a client that does not run its loop.
   [[nodiscard]] bool has_timed_out() const {
     return timeout_count_ >= max_timeout_count && (is_blocked_ || !is_inbound_);
   }
