@@ -53,12 +53,33 @@ Falling back to TCP and moving to it also keep the connection's id this way.
 
 ## Measurements
 
-The dense shape at 90,000 operations/s on 5 cores, with tmpfs and 250 µs per WAL write, in runs of 15 s on a machine that was compiling:
+Five nodes on tmpfs with 250 µs per WAL write, in runs of 15 s. Other cores of the machine were compiling, so every run missed the limits on the p99, and only the CPU times and
+packet counts are firm. Each figure is of one run. "Busy cores" includes the kernel's work outside the threads. The clients of one generator thread share a UDP socket.
 
-| | Loop, µs per operation | All threads | Packets per operation |
-|---|---|---|---|
-| TCP | 38.1, 39.9 | 43.4, 45.5 | 3.74 |
-| UDP | 33.0, 34.3, 32.8 | 38.8, 39.9, 39.1 | 3.01 to 3.06 |
+| Shape | Path | Loops, µs per operation | All threads | Busy cores | Packets per operation | Causal p50, µs |
+|---|---|---|---|---|---|---|
+| Dense, 90,000/s on 5 cores | TCP | 38.1, 39.9 | 43.4, 45.5 | 3.74, 3.95 | 3.74 | 467, 447 |
+| | UDP, without prefetching | 33.0, 34.3 | 38.8, 39.9 | 3.74, 4.33, of which 0.8 and 2.0 were stolen | 3.01 to 3.03 | 279, 991 |
+| | UDP | 32.8, 34.7 | 39.1, 41.7 | 3.17, 3.52 | 3.06 | 131, 120 |
+| Dense, 140,000/s on 5 cores | TCP, saturated | 29.6 | 33.7 | 4.82 | 3.46 | 2,751 |
+| | UDP | 25.5 | 30.6 | 4.10 | 3.00 | 120 |
+| Reference, 150,000/s on 7 cores | TCP | 22.9 | 27.7 | 3.93 | 1.14 | 283 |
+| | With the setting, and no UDP packet in the window | 22.9 | 27.8 | 4.32 | 1.10 | 295 |
+
+So the loops save about 14%, at the low end of the expected 15 to 25%. The run with 34.7 µs is of a later commit, with pinned loops, and has no TCP run beside it.
+
+One profile of each path at 90,000/s, in percent of the five cores:
+
+| | Idle | Sends | Of that, the client's receive path on loopback | Receives | TCP's timers |
+|---|---|---|---|---|---|
+| TCP | 16.2 | 33.1 | 24.6 | 5.7 | 3.1 |
+| UDP, with the peers' TCP | 33.9 | 19.6 | 9.3 | 5.5 | 0 |
+
+The first profile had 6% of the cores in cache misses on a stream's slot, connection, account and framing, and in the byte-wise copy. Prefetching them for a whole batch of packets, and
+`memcpy`, left about 2.5%. The runs above are too noisy to show that gain by itself. What remains is the kernel's work per packet, and an operation still causes 1.45 exchanges.
+
+With 3% of the UDP packets lost at an MTU of 1,500, and with all of them lost, no request failed (`lossy_datagrams`, `blocked_datagrams`). Four crashes of a leader, with ICMP, made a shard
+unavailable for at most 36 ms.
 
 ## Not built
 
