@@ -144,8 +144,14 @@ the packets on 5 nodes by our estimate, and nothing where a client sends a node 
 
 A new key was a cache miss, so it went to a store thread, where the tables' filters ruled it out.
 The event loop now asks the cached filters itself (`RecordStore::may_have_record`). A false positive, or
-a filter that is not cached, still causes a load. We did not measure this change alone: in our
-runs of 30 s the leaders still had every record cached, and made no load either way.
+a filter that is not cached, still causes a load. Our first runs showed no gain, because the
+leaders still had every record cached, and made no load either way. On one restarted node with 4 shards, at 8,000 keyed
+purchases a second for 6 s, in three alternating runs:
+
+| | Loads for 56,000 keys | CPU, µs/purchase |
+|---|---|---|
+| Before | 56,441, 56,442, 56,441 | 102, 107, 98 |
+| With the filters on the loop | 921, 943, 921 | 74, 88, 78 |
 
 `key_volume.toml` for 20 minutes: 2,000 keyed purchases a second with a lifetime of 5 minutes, on three nodes
 of 512 MiB that shared two cores with the generator, on tmpfs, with a checkpoint every 30 s. No request failed. For one node:
