@@ -47,36 +47,59 @@ ConnectionLimiter::ConnectionLimiter(const InboundPolicy& policy, std::size_t co
       input_scheduler_(budget_, policy.consumer_pool),
       reservation_(budget_.reserve_bytes(MemoryPool::Connections, 0)) {}
 
-std::size_t ConnectionLimiter::get_capacity() const {
-  // However many files are open, peers and operators must be able to connect.
-  const std::size_t descriptor_count =
-      usable_descriptor_count_ -
-      std::min(other_descriptor_count_, usable_descriptor_count_ / 8 * 7);
-  // Further connections are assumed to have sessions of the mean size.
+bool ConnectionLimiter::Holders::has_room_for_client(std::size_t capacity) const {
+  return admitted_count + std::min(capacity / 4, max_spare_connection_count) < capacity;
+}
+
+void ConnectionLimiter::Holders::change_kind(const TcpConnection& connection, InboundKind old_kind,
+                                             InboundKind kind) {
+  admitted_count -= old_kind > InboundKind::Unidentified ? 1 : 0;
+  admitted_count += kind > InboundKind::Unidentified ? 1 : 0;
+  if (kind == InboundKind::Unidentified) {
+    unidentified_connections.emplace(connection.accept_sequence, connection.id);
+  } else {
+    unidentified_connections.erase(connection.accept_sequence);
+  }
+}
+
+// However many files are open, peers and operators must be able to connect.
+std::size_t ConnectionLimiter::get_descriptor_capacity() const {
+  return usable_descriptor_count_ -
+         std::min(other_descriptor_count_, usable_descriptor_count_ / 8 * 7);
+}
+
+// Further connections are assumed to have sessions of the mean size.
+std::size_t ConnectionLimiter::get_memory_capacity() const {
   const std::size_t mean_session_bytes =
-      session_bytes_ / std::max<std::size_t>(get_connection_count(), 1);
-  return std::min(descriptor_count, budget_.get_limit(MemoryPool::Connections) /
-                                        (connection_bytes_ + mean_session_bytes));
+      session_bytes_ / std::max<std::size_t>(memory_holders_.get_count(), 1);
+  return budget_.get_limit(MemoryPool::Connections) / (connection_bytes_ + mean_session_bytes);
 }
 
 void ConnectionLimiter::add_connection(TcpConnection& connection, std::optional<int> descriptor) {
   // The kernel assigns the lowest free number, so all lower ones are in use. That is a lower bound,
   // which may replace a higher one only far from the capacity.
-  if (const std::size_t count = get_connection_count(); descriptor) {
-    other_descriptor_count_ = std::max(std::max<std::size_t>(*descriptor, count) - count,
-                                       2 * count < get_capacity() ? 0 : other_descriptor_count_);
+  if (const std::size_t count = descriptor_holders_.get_count(); descriptor) {
+    other_descriptor_count_ =
+        std::max(std::max<std::size_t>(*descriptor, count) - count,
+                 2 * count < get_descriptor_capacity() ? 0 : other_descriptor_count_);
   }
   connection.accept_sequence = ++last_sequence_;
+  connection.holds_descriptor = descriptor.has_value();
   set_kind(connection, InboundKind::Unidentified);
   open_account(connection);
 }
 
 void ConnectionLimiter::record_session(TcpConnection& connection) {
-  if (connection.is_inbound) {
-    session_bytes_ -= std::exchange(connection.session_bytes, connection.count_session_bytes());
-    session_bytes_ += connection.session_bytes;
-    reservation_.set_byte_count(get_connection_count() * connection_bytes_ + session_bytes_);
+  if (!connection.is_inbound) {
+    return;
   }
+  // A stream may have moved to a socket.
+  if (connection.socket.is_open() && !std::exchange(connection.holds_descriptor, true)) {
+    descriptor_holders_.change_kind(connection, InboundKind::None, connection.inbound_kind);
+  }
+  session_bytes_ -= std::exchange(connection.session_bytes, connection.count_session_bytes());
+  session_bytes_ += connection.session_bytes;
+  reservation_.set_byte_count(memory_holders_.get_count() * connection_bytes_ + session_bytes_);
 }
 
 void ConnectionLimiter::remove_connection(TcpConnection& connection) {
@@ -88,10 +111,15 @@ ConnectionId ConnectionLimiter::find_displaced_connection() const {
   // The capacity may have shrunk below the admitted connections.
   const std::size_t min_unidentified_count =
       std::min(usable_descriptor_count_ / 16, max_spare_connection_count / 4);
-  return get_connection_count() > get_capacity() &&
-                 unidentified_connections_.size() > min_unidentified_count
-             ? unidentified_connections_.begin()->second
-             : ConnectionId::None;
+  for (const auto& [holders, capacity] :
+       {std::pair(&descriptor_holders_, get_descriptor_capacity()),
+        std::pair(&memory_holders_, get_memory_capacity())}) {
+    if (holders->get_count() > capacity &&
+        holders->unidentified_connections.size() > min_unidentified_count) {
+      return holders->unidentified_connections.begin()->second;
+    }
+  }
+  return ConnectionId::None;
 }
 
 void ConnectionLimiter::open_account(TcpConnection& connection) {
@@ -100,10 +128,10 @@ void ConnectionLimiter::open_account(TcpConnection& connection) {
 }
 
 bool ConnectionLimiter::admit_client(TcpConnection& connection) {
-  const std::size_t capacity = get_capacity();
-  const std::size_t spare_count = std::min(capacity / 4, max_spare_connection_count);
   if (connection.inbound_kind == InboundKind::Unidentified &&
-      client_count_ + reserved_count_ + spare_count < capacity) {
+      memory_holders_.has_room_for_client(get_memory_capacity()) &&
+      (!connection.holds_descriptor ||
+       descriptor_holders_.has_room_for_client(get_descriptor_capacity()))) {
     set_kind(connection, InboundKind::Client);
   }
   if (connection.stream == nullptr) {
@@ -120,16 +148,11 @@ void ConnectionLimiter::admit_to_reserve(TcpConnection& connection) {
 
 void ConnectionLimiter::set_kind(TcpConnection& connection, InboundKind kind) {
   const InboundKind old_kind = std::exchange(connection.inbound_kind, kind);
-  client_count_ -= old_kind == InboundKind::Client ? 1 : 0;
-  reserved_count_ -= old_kind == InboundKind::Reserved ? 1 : 0;
-  client_count_ += kind == InboundKind::Client ? 1 : 0;
-  reserved_count_ += kind == InboundKind::Reserved ? 1 : 0;
-  if (kind == InboundKind::Unidentified) {
-    unidentified_connections_.emplace(connection.accept_sequence, connection.id);
-  } else {
-    unidentified_connections_.erase(connection.accept_sequence);
+  memory_holders_.change_kind(connection, old_kind, kind);
+  if (connection.holds_descriptor) {
+    descriptor_holders_.change_kind(connection, old_kind, kind);
   }
-  reservation_.set_byte_count(get_connection_count() * connection_bytes_ + session_bytes_);
+  reservation_.set_byte_count(memory_holders_.get_count() * connection_bytes_ + session_bytes_);
 }
 
 // A fixed buffer limits the throughput over a long round trip, so the kernel may tune those that
@@ -138,7 +161,7 @@ void ConnectionLimiter::limit_socket_buffers(TcpConnection& connection) const {
   limit_unsent_bytes(connection.socket, max_unsent_bytes);
   const bool is_tuned =
       !spills_output_ &&
-      get_connection_count() <= budget_.get_socket_limit() / 2 / max_tuned_receive_bytes;
+      descriptor_holders_.get_count() <= budget_.get_socket_limit() / 2 / max_tuned_receive_bytes;
   if (!is_tuned) {
     set_receive_buffer(connection.socket, fixed_receive_bytes);
   }

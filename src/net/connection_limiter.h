@@ -66,10 +66,20 @@ class ConnectionLimiter {
                                   budget_.get_limit(MemoryPool::Output) / 8 + 1;
   }
 
-  [[nodiscard]] std::size_t get_connection_count() const {
-    return unidentified_connections_.size() + client_count_ + reserved_count_;
-  }
-  [[nodiscard]] std::size_t get_capacity() const;
+  // The connections that hold one resource.
+  struct Holders {
+    [[nodiscard]] std::size_t get_count() const {
+      return unidentified_connections.size() + admitted_count;
+    }
+    [[nodiscard]] bool has_room_for_client(std::size_t capacity) const;
+    void change_kind(const TcpConnection& connection, InboundKind old_kind, InboundKind kind);
+
+    std::size_t admitted_count = 0;
+    std::map<std::uint64_t, ConnectionId> unidentified_connections;  // By accept_sequence.
+  };
+
+  [[nodiscard]] std::size_t get_descriptor_capacity() const;
+  [[nodiscard]] std::size_t get_memory_capacity() const;
   void set_kind(TcpConnection& connection, InboundKind kind);
   void estimate_socket_memory(TcpConnection& connection);
 
@@ -82,10 +92,9 @@ class ConnectionLimiter {
   Reservation reservation_;
   std::size_t other_descriptor_count_ = 0;  // An estimate of those that are not inbound sockets.
   std::size_t session_bytes_ = 0;           // Of the TLS sessions.
-  std::size_t client_count_ = 0;
-  std::size_t reserved_count_ = 0;
   std::uint64_t last_sequence_ = 0;
-  std::map<std::uint64_t, ConnectionId> unidentified_connections_;  // By accept_sequence.
+  Holders memory_holders_;
+  Holders descriptor_holders_;    // A datagram stream has no descriptor.
   std::size_t socket_bytes_ = 0;  // An upper estimate, which only a measurement lowers.
   Instant next_check_time_;
   Instant next_spill_time_;  // After a failure.

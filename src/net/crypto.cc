@@ -64,11 +64,11 @@ AesGcm::AesGcm(std::size_t key_bytes)
   int is_temporary = 0;
   const OSSL_ALGORITHM* const algorithms =
       OSSL_PROVIDER_query_operation(provider, OSSL_OP_CIPHER, &is_temporary);
+  const OSSL_ALGORITHM* algorithm = algorithms;
+  while (std::string_view(algorithm->algorithm_names).find(name) == std::string_view::npos) {
+    CHECK_INVARIANT((++algorithm)->algorithm_names != nullptr, "the provider lacks {}", name);
+  }
   const auto find_function = [&](int id) {
-    const OSSL_ALGORITHM* algorithm = algorithms;
-    while (std::string_view(algorithm->algorithm_names).find(name) == std::string_view::npos) {
-      CHECK_INVARIANT((++algorithm)->algorithm_names != nullptr, "the provider lacks {}", name);
-    }
     const OSSL_DISPATCH* function = algorithm->implementation;
     while (function->function_id != id) {
       CHECK_INVARIANT((++function)->function_id != 0, "{} lacks function_id={}", name, id);

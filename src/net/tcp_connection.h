@@ -157,6 +157,7 @@ struct TcpConnection {
   std::uint64_t total_sent_bytes = 0;
   std::uint64_t next_check_bytes = 0;  // See StreamMover.
   InboundKind inbound_kind = InboundKind::None;
+  bool holds_descriptor = false;  // As ConnectionLimiter has counted it.
   std::uint64_t accept_sequence = 0;
   std::unique_ptr<ConnectionAccount> account;  // Null for outbound connections and links.
   std::unique_ptr<StreamOrigin> stream_origin;

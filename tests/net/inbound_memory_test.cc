@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "net/connection_limiter.h"
 #include "tests/net/transport_fixture.h"
 
@@ -213,6 +215,28 @@ TEST(ConnectionLimiterTest, BoundsConnectionsByMemoryAndKeepsRoomForPeers) {
   }
   EXPECT_EQ(client_count, 300);
   EXPECT_EQ(add_connection(401), ConnectionId{301});
+}
+
+TEST(ConnectionLimiterTest, CountsOnlySocketsAgainstTheDescriptorLimit) {
+  ConnectionLimiter limiter({}, kibibyte, /*descriptor_limit=*/1024);
+  std::deque<TcpConnection> connections;
+  const auto count_admitted = [&](bool has_sockets) {
+    int admitted_count = 0;
+    for (int descriptor = 0; descriptor < 2000; ++descriptor) {
+      TcpConnection& connection = connections.emplace_back();
+      connection.id = static_cast<ConnectionId>(connections.size());
+      limiter.add_connection(connection, has_sockets ? std::optional(descriptor) : std::nullopt);
+      EXPECT_EQ(limiter.find_displaced_connection(), ConnectionId::None);
+      if (!limiter.admit_client(connection)) {
+        break;
+      }
+      ++admitted_count;
+    }
+    return admitted_count;
+  };
+  EXPECT_EQ(count_admitted(/*has_sockets=*/false), 2000);
+  EXPECT_EQ(count_admitted(/*has_sockets=*/true), 1024 * 3 / 4 * 3 / 4);
+  EXPECT_EQ(count_admitted(/*has_sockets=*/false), 2000);
 }
 
 }  // namespace
