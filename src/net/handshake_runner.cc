@@ -117,8 +117,8 @@ void HandshakeRunner::start_step(Queue& queue, TcpConnection& connection) {
     connections_.fail_connection(connection, input.get_status());
     return;
   }
-  const auto step =
-      std::make_shared<Step>(rotation_.get_context(), std::move(connection.tls), std::move(*input));
+  const auto step = std::make_shared<Step>(
+      Step{rotation_.get_context(), std::move(connection.tls), std::move(*input)});
   --queue.free_job_count;
   queue.pool.submit_job(
       [step, is_inbound = connection.is_inbound, cipher = cipher_.get(),

@@ -64,8 +64,8 @@ std::shared_ptr<const Ticket> accept_ticket(std::string_view message, RemoteIden
     return nullptr;
   }
   issuer.expiry_time = std::min(issuer.expiry_time, grant.expiry_time);
-  return std::make_shared<Ticket>(std::string(grant.token), Secret(grant.secret),
-                                  std::move(issuer));
+  return std::make_shared<Ticket>(
+      Ticket{std::string(grant.token), Secret(grant.secret), std::move(issuer)});
 }
 
 std::optional<Ticket> redeem_ticket(const TlsContext& context, std::string_view token) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/byte_buffer.h"
+#include "common/config.h"
 #include "net/tls_compact_session.h"
 
 namespace tandemkv {

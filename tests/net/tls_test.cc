@@ -98,7 +98,9 @@ TEST_F(TlsTest, GrantsTheRightsOfTheCertificateRole) {
 TEST_P(TlsSessionTest, ReplacesTheKeyAtItsRecordLimitAlsoDuringACertificateRequest) {
   constexpr std::size_t max_records_per_key = 3;
   constexpr std::size_t record_overhead_bytes = 22;
-  auto [sessions, outputs] = establish_sessions(get_cipher(), max_records_per_key);
+  SessionPair pair = establish_sessions(get_cipher(), max_records_per_key);
+  auto& sessions = pair.sessions;
+  auto& outputs = pair.outputs;
   // Returns the plaintext that the other side gets.
   const auto deliver_output = [&](std::size_t sender) {
     ByteBuffer plaintext;
@@ -208,7 +210,7 @@ TEST_F(TlsTest, ProofIsValidOnlyForItsConnectionAndDirection) {
   EXPECT_FALSE(verify_proof(proof, compute_hmac("key", "second"), /*is_from_server=*/true));
 }
 
-TEST_F(TlsTest, MachineOfFourGibibytesAdmits50000Clients) {
+TEST_F(TlsTest, MachineOfFourGibibytesAdmits80000Clients) {
   Settings settings;
   ASSERT_TRUE(fit_to_memory_limit(settings, 4096 * mebibyte).is_ok());
   const auto count_admitted_clients = [&](AesGcm* session_cipher) {
@@ -229,7 +231,7 @@ TEST_F(TlsTest, MachineOfFourGibibytesAdmits50000Clients) {
     EXPECT_FALSE(budget.is_full(MemoryPool::Connections));
     return connections.size() - 1;
   };
-  EXPECT_GE(count_admitted_clients(&cipher), 50000);
+  EXPECT_GE(count_admitted_clients(&cipher), 80000);
   EXPECT_LT(count_admitted_clients(nullptr), 20000);
 }
 
