@@ -59,3 +59,27 @@ The first design had a file `ticket.keys`, a lifetime of 24 hours, a request fra
 - The ticket is a message of the TLS session, which ALPN has negotiated, so it needs no cluster version.
 - A limit of ten handshakes a second per ticket would let a replay lock its owner out. A node instead remembers the ids of recent authentic Opens.
 - Streams cannot be reopened for fresh keys, so they use Noise's `REKEY` by packet number. A forked child encrypts to zeros, which covers the TLS records too, without `MADV_WIPEONFORK` pages.
+
+Seven mutations by hand (keys from the ticket alone, a constant nonce, trusting an unauthenticated epoch, one key for both directions, no rekeying, no expiry, and no dependence on the issuer's authority)
+each fail `TicketTest`. Rekeying was not covered at first, since two sides without it still agree.
+
+## Results
+
+`bench/scripts/time_restart.py --tls`: three nodes on four cores, tmpfs, P-384, and one request per client and second at random times. Compilers loaded the machine's other cores. Each row is one run.
+A client reconnects at its next request, so about 1% have not tried yet after 5 s. The clients of one generator process share a ticket; real ones each have theirs from their first connection.
+
+| Clients | Event | Connections after 5 s | Leads again after | Failed requests |
+|---|---|---|---|---|
+| 17,000, TCP, no tickets, and no cores reserved for the nodes | SIGTERM | 3,873 | Not within 26 s | 81,343, with a starved generator |
+| 17,000, TCP, no tickets | SIGTERM | 2,481 | Not within 31 s | 4,239 |
+| 17,000, TCP | SIGTERM | 16,795 | 6 s | 0 |
+| 17,000, TCP | SIGKILL | 16,910 after 6 s | 11 s | 12, whose kind was not recorded |
+| 17,000, TCP | SIGKILL | 16,804 | 11 s | 0 |
+| 20,000, UDP, while streams counted as descriptors | SIGKILL | 16,035 | 11 s | 35,181: refusals beyond 17,440 clients, and 6 `rolled_back` |
+| 20,000, UDP | SIGTERM | 19,769 | 6 s | 0 |
+
+A connection with a ticket costs the node about 0.4 ms over TCP and 0.2 ms over UDP. In the last run, most clients ended on TCP. Opens arrive faster than the loop's key exchanges, and a client falls back after 1 s.
+The node then still accepts the abandoned Opens, which probably fill its table of half-open streams. Dropping old Opens, and a longer wait at a node that is known to queue them, are not built.
+
+In the dense shape at 60,000 operations/s over TCP, without polling, an operation took 60.9 us of CPU time with TLS and 58.3 without (one run each, 0.96).
+With datagrams at 90,000 operations/s, libcrypto had 4.1% of the profile. The highest rate within the latency limits was not searched.
