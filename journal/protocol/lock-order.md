@@ -51,12 +51,30 @@ The rows with keys include the gain of keys without a round of clocks (X8), whic
 Losing a drop does not take one round trip. A simultaneous loser waits for the winner's decision, and its failure must then commit behind it: about 1.6 round trips more than the winner needs.
 With a key, the failure is stored by a further write (I3).
 
+## Real processes
+
+`bench/scripts/shared_records.py`: five nodes on tmpfs, a relay with a round trip of 1.5 ms and the generator, on 12 cores of a VM whose other cores were compiling. Runs of 3 or 4 s, one each unless several are listed.
+Before is `b1efcafe`, so the rows also include other changes, X8 among them. After is `9c7238b1`. Where more is offered than completes, the excess times out in the players' sessions.
+
+| Case and offered rate | Before | After |
+|---|---|---|
+| `pay_one`, 100,000/s | 13,913/s | 26,272/s |
+| `add_two`, 150,000/s | | 21,995/s |
+| `add_two`, 15,000/s | | No failure; p50 6.3 ms, p99 15 ms |
+| `pay_two`, 320/s | 76/s; 770 failed | No failure; p50 60 ms |
+| `pay_two`, 450/s | | 328/s |
+| `auction`, 100,000/s | 29,608, 38,647 and 37,889/s | 40,252, 38,449 and 38,987/s |
+| `drop`, 2,000/s: p50; p99 | 15.1; 24.6 ms | 5.6; 12.2 ms |
+
+So `pay_two` misses one payment per two nominal round trips, 333/s, by 1.5% on real processes. The relay and the nodes' processing add to each of the three trips of a lock; that time was not measured separately.
+
 ## What was removed, and what was not
 
 The lock intents, the client's leases, the retry schedule and the reaction to a blocked part are gone, and the chains became a queue by age. One rule replaces the intents: a part that is not queued waits for one older lock, and fails at the second.
 The losers of a drop then need no retry, while clients still learn of a hot record.
 
 Precedence remains, as the order of the queue. The rank in admission control concerns memory for replies, and remains too. Nodes still serve the leases and the report of a blocked part, for clients of 0.3.3.
+Below cluster version 4, a decider that I2 or T8 fixes on a lower shard now has only its growing wait, and no lease.
 T8 still inverts a condition so that the highest shard decides, which nodes of 0.3.3 need.
 
 ## Wrong guesses
@@ -66,3 +84,6 @@ T8 still inverts a condition so that the highest shard decides, which nodes of 0
 | Wounds make a limit after the notice unnecessary | A leading prepare then met a lock of an outage. Its transaction kept the other hot record for 0.85 s, since all waiters there were younger |
 | Any waiter should wound | Reads then sent a message per tick for each lock of an outage, and no cycle needed them |
 | A plain request can take the leader's time as its start time | Not built. A client with a late clock would pass it for as long as it is late, so it precedes by arrival |
+| The limit suffices against clients of 0.3.3 | The simulator agreed, but real programs did not. With 12 threads of each release naming opposite deciders on two records, the new client completed 25 transactions in 4 s and the old one 74, with 27 conflicts. The old parts never yielded, and the new ones doubled each stall. Now an old part's arrival stands for its start, and wounds work both ways: 1,406 and 1,153, with no conflict |
+| The same holds against nodes of 0.3.3 | A new client completed 23 transactions in 4 s, an old one 2,551. Without start times the client therefore keeps the order of the shards: 2,593 |
+| A named decider can always be kept | Opposite deciders then deadlock in most attempts: 1,146 transactions against 2,057 of the old client. Ignoring the name when several parts are hot gave 4,592 against 2,829 |

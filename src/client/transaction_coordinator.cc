@@ -380,6 +380,7 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
   COVER_BRANCH("T8_failure_confirmed");
   const auto confirmation = std::make_shared<NestedRequest>(
       NestedRequest{.plan = std::move(*plan), .history = transaction->history});
+  confirmation->history.is_confirmation = true;
   confirmation->reply.results.resize(confirmation->plan.operation_count);
   const auto attempt = std::make_shared<Transaction>(Transaction{
       {confirmation->plan, confirmation->reply, confirmation->history, transaction->deadline},

@@ -15,6 +15,15 @@ constexpr std::uint32_t max_score = 64;
 constexpr std::uint32_t dominant_score_ratio = 4;
 constexpr std::int64_t max_time_lead_us = 1'000'000;
 constexpr Duration max_lock_wait = milliseconds(max_leader_wait_ms / 2);
+// Below cluster version 4, a decider on a lower shard makes this many retries without a wait.
+constexpr std::uint32_t max_unordered_retry_count = 4;
+
+// Prefers a part that has more than idempotency keys.
+const RequestPart& find_highest_part(const RequestPlan& plan) {
+  return *std::ranges::max_element(plan.parts, {}, [](const RequestPart& part) {
+    return std::pair(!part.record_hashes.empty(), part.shard);
+  });
+}
 
 }  // namespace
 
@@ -74,13 +83,13 @@ bool TransactionPlanner::can_list_parts(const RequestPlan& plan,
 // deferral (T10) protects only a decider's part.
 bool TransactionPlanner::can_omit_decider(const RequestPlan& plan,
                                           const AttemptHistory& history) const {
-  return plan.parts.size() > 1 && !plan.named_decider &&
+  return plan.parts.size() > 1 && !history.is_confirmation &&
          !(plan.reserves_results && plan.has_mutation) &&
          history.cancellation_deferral == Duration::zero() && can_list_parts(plan, history);
 }
 
 bool TransactionPlanner::is_parallel(const RequestPlan& plan, const AttemptHistory& history) const {
-  return history.conflict_count == 0 && can_omit_decider(plan, history) &&
+  return history.conflict_count == 0 && !plan.named_decider && can_omit_decider(plan, history) &&
          std::ranges::none_of(plan.parts,
                               [&](const RequestPart& part) { return get_score(part) > 0; });
 }
@@ -92,9 +101,6 @@ const RequestPart* TransactionPlanner::choose_decider(const RequestPlan& plan,
   }
   if (plan.has_idempotency_key && !can_list_parts(plan, history)) {
     return &plan.parts.front();  // I2.
-  }
-  if (plan.named_decider) {
-    return &*std::ranges::find(plan.parts, *plan.named_decider, &RequestPart::shard);
   }
   std::uint32_t min_score = 1;
   for (const RequestPart& part : plan.parts) {
@@ -108,8 +114,18 @@ const RequestPart* TransactionPlanner::choose_decider(const RequestPlan& plan,
     }
   }
   // T12: a second hot record must be locked anyway, and a decider would more than double that time.
-  return hot_count > 1 && history.start_time_us != 0 && can_omit_decider(plan, history) ? nullptr
-                                                                                        : decider;
+  // Transactions that name different deciders would also deadlock in most attempts.
+  if (hot_count > 1 && history.start_time_us != 0 && can_omit_decider(plan, history)) {
+    return nullptr;
+  }
+  // Without start times, only the order of the shards prevents those deadlocks.
+  if (history.start_time_us == 0 && !history.is_confirmation &&
+      (hot_count > 1 || history.conflict_count > max_unordered_retry_count)) {
+    return &find_highest_part(plan);
+  }
+  return plan.named_decider
+             ? &*std::ranges::find(plan.parts, *plan.named_decider, &RequestPart::shard)
+             : decider;
 }
 
 AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan, AttemptHistory& history) {
@@ -145,7 +161,10 @@ AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan, AttemptHis
   if (decider != nullptr) {
     indexes.push_back(static_cast<std::size_t>(decider - plan.parts.data()));
     attempt.has_decider = true;
-    attempt.is_decider_queued = is_queued(*decider);
+    const bool is_wait_unordered = history.start_time_us == 0 &&
+                                   decider->shard < find_highest_part(plan).shard &&
+                                   history.conflict_count <= max_unordered_retry_count;
+    attempt.is_decider_queued = is_queued(*decider) && !is_wait_unordered;
     // At such a rate, the cost of witnesses matters more than the round trip that they save.
     attempt.uses_witnesses = get_score(*decider) < max_score;
   } else {

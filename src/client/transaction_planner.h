@@ -13,6 +13,7 @@ namespace tandemkv {
 struct AttemptHistory {
   std::uint32_t conflict_count = 0;
   bool has_large_result = false;     // I5: a part could not share its result.
+  bool is_confirmation = false;      // T8: the decider is fixed.
   std::int64_t start_time_us = 0;    // See ClientRequest.
   Duration cancellation_deferral{};  // T10: 0 unless T4 has cancelled an attempt.
 };

@@ -57,6 +57,43 @@ class LockOrderScenario : public ScenarioTest {
     return {older_reply, younger_reply};
   }
 
+  // Its parts have no start time. With queues_without_limit, all wait as its queued parts do.
+  void simulate_previous_release(const TestSession& session, bool queues_without_limit = false) {
+    filter_messages<ClientRequest>(FilterAction::Drop, [=, this](const Envelope& envelope,
+                                                                 ClientRequest request) {
+      if (envelope.source != &session.get_host() || std::exchange(request.start_time_us, 0) == 0) {
+        return false;
+      }
+      request.waits_for_lock |= queues_without_limit;
+      ByteBuffer frame;
+      append_frame(frame, request);
+      std::string_view frames = frame.get_view();
+      get_network().inject_frame(envelope.connection, std::string(*take_frame(frames)));
+      return true;
+    });
+  }
+
+  // The trades name opposite deciders, and old_session's client is of release 0.3.3.
+  void expect_older_to_win_deadlock(const TestSession& old_session) {
+    const auto abort_count = count_aborts(older_);
+    const FilterId filter = filter_messages<ClientRequest>(
+        FilterAction::Stall, [](const Envelope&, const ClientRequest& request) {
+          return !request.participants.empty();
+        });
+    simulate_previous_release(old_session, /*queues_without_limit=*/true);
+    const PendingReply older_reply = submit_request(older_, make_trade().set_decider(get_key()));
+    run_for(10ms);
+    const PendingReply younger_reply =
+        submit_request(younger_, make_trade().set_decider(get_key(second_shard)));
+    run_for(10ms);
+    get_network().remove_filter(filter);
+    run_for(std::chrono::milliseconds(initial_lock_wait_ms) / 2);
+
+    EXPECT_TRUE(older_reply->has_value());
+    EXPECT_EQ(*abort_count, 0);
+    EXPECT_TRUE(wait_for_reply(younger_reply).is_ok());
+  }
+
   void expect_no_lock_timeout() {
     for (SimulatedNode& node : cluster_->get_nodes()) {
       EXPECT_EQ(node.get_counters().lock_timeouts, 0);
@@ -168,11 +205,10 @@ TEST_F(LockOrderScenario, TransactionsOfClientWithLateClockStarveNoWrite) {
   for (const SimulatedNode& node : cluster_->get_nodes()) {
     get_network().delay_route(older_.get_host(), node.get_host(), 10ms);
   }
-  // Each transaction claims to be older than all earlier ones.
-  constexpr std::int64_t max_time_us = std::int64_t{1} << 60;
+  // Each transaction claims to have started in the first second of 1970.
   rewrite_messages<ClientRequest>([](ClientRequest& request) {
-    const bool is_original = request.start_time_us != 0 && request.start_time_us < max_time_us / 2;
-    request.start_time_us = max_time_us - request.start_time_us;
+    const bool is_original = request.start_time_us > 1;
+    request.start_time_us = 1;
     return is_original;
   });
   const Request read =
@@ -191,35 +227,40 @@ TEST_F(LockOrderScenario, TransactionsOfClientWithLateClockStarveNoWrite) {
 
 TEST_F(LockOrderScenario, ClientWithoutStartTimesMakesProgressBesideOneWithThem) {
   start_sessions();
-  filter_messages<ClientRequest>(
-      FilterAction::Drop, [this](const Envelope& envelope, ClientRequest request) {
-        if (envelope.source != &older_.get_host() || std::exchange(request.start_time_us, 0) == 0) {
-          return false;
-        }
-        ByteBuffer frame;
-        append_frame(frame, request);
-        std::string_view frames = frame.get_view();
-        get_network().inject_frame(envelope.connection, std::string(*take_frame(frames)));
-        return true;
-      });
+  simulate_previous_release(older_);
 
   for (int round = 0; round < 3; ++round) {
     run_trades(12, [&](int number) { return make_trade_with_any_decider(number); });
   }
 }
 
-TEST_F(LockOrderScenario, TransactionsMakeProgressBelowClusterVersion4) {
+TEST_F(LockOrderScenario, OlderWithoutStartTimeWinsDeadlock) {
+  start_sessions();
+  expect_older_to_win_deadlock(older_);
+}
+
+TEST_F(LockOrderScenario, YoungerWithoutStartTimeLosesDeadlock) {
+  start_sessions();
+  expect_older_to_win_deadlock(younger_);
+}
+
+TEST_F(LockOrderScenario, TransactionsWaitInShardOrderBelowClusterVersion4) {
   options_.cluster_version = min_cluster_version;
   start_sessions();
   const auto new_field_count =
       count_messages<ClientRequest>([](const Envelope&, const auto& request) {
         return request.start_time_us != 0 || request.cancel_mode != CancelMode::Bar;
       });
+  const auto unordered_wait_count = count_messages<ClientRequest>([](const Envelope&,
+                                                                     const auto& request) {
+    return request.waits_for_lock && request.shard == first_shard && !request.participants.empty();
+  });
 
   for (int round = 0; round < 3; ++round) {
-    run_trades(12, [&](int number) { return make_trade_with_any_decider(number); });
+    run_trades(48, [&](int number) { return make_trade_with_any_decider(number); });
   }
   EXPECT_EQ(*new_field_count, 0);
+  EXPECT_EQ(*unordered_wait_count, 0);
 }
 
 // A client of release 0.3.3 queues for that record in its next attempts.

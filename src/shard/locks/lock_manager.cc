@@ -48,15 +48,29 @@ LockManager::Rank LockManager::get_rank(const ClientRequest& request, const Wait
   if (const WaiterState* state = find_state(waiter)) {
     return state->rank;
   }
-  return {request.start_time_us != 0 ? request.start_time_us : last_start_time_us_,
+  return {request.start_time_us != 0 ? request.start_time_us
+                                     : environment_.cluster_clock.get_bounds().latest_ms * 1000,
           waiter != nullptr ? waiter->id : UINT64_MAX};
 }
 
-bool LockManager::may_be_older(const Blocker& blocker, std::int64_t start_time_us) const {
+const LockManager::Holder* LockManager::find_holder(const Blocker& blocker) const {
   const auto* const transaction = std::get_if<TransactionId>(&blocker);
-  const auto holder = transaction != nullptr ? holders_.find(*transaction) : holders_.end();
-  return start_time_us == 0 || holder == holders_.end() ||
-         holder->second.start_time_us <= start_time_us;
+  const auto item = transaction != nullptr ? holders_.find(*transaction) : holders_.end();
+  return item != holders_.end() ? &item->second : nullptr;
+}
+
+bool LockManager::may_be_older(const Blocker& blocker, std::int64_t start_time_us) const {
+  const Holder* const holder = find_holder(blocker);
+  return start_time_us == 0 || holder == nullptr || !holder->has_start_time ||
+         holder->start_time_us <= start_time_us;
+}
+
+// A part without a start time wounds every holder that has one, so only the holder can tell which
+// of the two is older.
+bool LockManager::yields_to_wound(const WaiterState& state, const Blocker& blocker) const {
+  const Holder* const holder = find_holder(blocker);
+  return state.is_wounded &&
+         (!state.has_start_time || holder == nullptr || holder->start_time_us <= state.rank.first);
 }
 
 // A request that is no part precedes by its arrival, so no client's clock can starve it.
@@ -90,7 +104,7 @@ bool LockManager::must_yield(const ClientRequest& request, const Waiter* waiter,
   // Only a part whose transaction may hold other locks has a deadline. They must not spread an
   // outage.
   const bool has_deadline = state != nullptr && state->deadline;
-  return (state != nullptr && state->is_wounded) ||
+  return (state != nullptr && yields_to_wound(*state, blocker)) ||
          (has_deadline &&
           (environment_.clock.get_time() >= *state->deadline || is_lock_overdue(blocker)));
 }
@@ -227,11 +241,8 @@ void LockManager::remove_waiter(WaiterId id) {
 }
 
 void LockManager::add_holder(const ClientRequest& prepare, const Waiter* waiter) {
-  if (prepare.start_time_us == 0) {
-    return;
-  }
   const TransactionId& transaction = prepare.transactions.front();
-  last_start_time_us_ = holders_[transaction].start_time_us = prepare.start_time_us;
+  holders_[transaction] = {get_rank(prepare, waiter).first, prepare.start_time_us != 0};
   // The other shards' answers arrive half a round trip before the client's decision.
   if (prepare.waits_for_lock && prepare.is_parallel_prepare() && has_waited(waiter)) {
     COVER_BRANCH("T12_leader_collects_votes");
@@ -249,13 +260,16 @@ bool LockManager::has_lock_waiter(const TransactionId& transaction) const {
   return item != blocked_waiters_.end() && item->first == Blocker(transaction);
 }
 
+// Clients without start times avoid deadlocks among themselves, by the order of the shards.
 void LockManager::wound_holder(const WaiterState& state) {
-  const auto* const transaction = std::get_if<TransactionId>(&*state.blocker);
-  const auto holder = transaction != nullptr ? holders_.find(*transaction) : holders_.end();
-  if (holder != holders_.end() && state.has_start_time &&
-      state.rank.first < holder->second.start_time_us &&
-      !std::exchange(holder->second.is_wounded, true)) {
-    ask_deciding_parts(*transaction, CancelMode::Wound);
+  const Holder* const holder = find_holder(*state.blocker);
+  if (holder == nullptr || holder->is_wounded || state.part_id.sequence == 0) {
+    return;
+  }
+  if (state.has_start_time ? state.rank.first < holder->start_time_us : holder->has_start_time) {
+    const TransactionId transaction = std::get<TransactionId>(*state.blocker);
+    holders_.at(transaction).is_wounded = true;
+    ask_deciding_parts(transaction, CancelMode::Wound);
   }
 }
 
@@ -292,7 +306,7 @@ WaiterId LockManager::handle_inquiry(const ClientRequest& inquiry) {
       inquiry.cancel_mode == CancelMode::Wound && !state.is_wounded) {
     COVER_BRANCH("T7_waiter_wounded");
     state.is_wounded = true;
-    if (state.blocker && may_be_older(*state.blocker, state.rank.first)) {
+    if (state.blocker && yields_to_wound(state, *state.blocker)) {
       dequeue_prepare(state);
       resume_waiter(state);
     }

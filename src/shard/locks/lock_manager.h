@@ -96,7 +96,7 @@ class LockManager {
     Rank rank;
     RequestId part_id;  // Unset unless the request is a part of a transaction.
     bool is_prepare = false;
-    bool has_start_time = false;  // Otherwise its rank has that of the last transaction.
+    bool has_start_time = false;  // Otherwise its rank has the time of its first wait.
     bool is_wounded = false;
     std::optional<Blocker> blocker;           // Set until it is resumed.
     std::optional<Instant> deadline;          // Of its waits for older transactions.
@@ -105,7 +105,8 @@ class LockManager {
 
   struct Holder {
     std::int64_t start_time_us = 0;
-    bool is_wounded = false;  // Until all of its deciding parts have answered.
+    bool has_start_time = false;  // As in WaiterState.
+    bool is_wounded = false;      // Until all of its deciding parts have answered.
   };
 
   struct Footprint {
@@ -122,8 +123,11 @@ class LockManager {
 
   [[nodiscard]] const WaiterState* find_state(const Waiter* waiter) const;
   [[nodiscard]] Rank get_rank(const ClientRequest& request, const Waiter* waiter) const;
-  // False only if blocker is the lock of a transaction that started after start_time_us.
+  // False only if blocker is the lock of a transaction whose start time is after start_time_us.
   [[nodiscard]] bool may_be_older(const Blocker& blocker, std::int64_t start_time_us) const;
+  // True if the part of state must vote no instead of waiting for blocker, because of a wound.
+  [[nodiscard]] bool yields_to_wound(const WaiterState& state, const Blocker& blocker) const;
+  [[nodiscard]] const Holder* find_holder(const Blocker& blocker) const;
   [[nodiscard]] Footprint make_footprint(Operations operations) const;
   // Returns true if a prepare with a lower rank is in the same queue.
   bool enqueue_prepare(WaiterState& state, Operations operations);
@@ -145,9 +149,8 @@ class LockManager {
   // The prepares that wait for one cell, by its hash. A decision resumes only the first.
   absl::btree_set<std::pair<std::uint64_t, Rank>> prepare_queues_;
   Footprints footprints_;  // Of the waiters with precedence.
-  // Lacks the locks of earlier leaders and of clients without start times, which count as oldest.
+  // Lacks the locks of earlier leaders, which count as oldest.
   absl::btree_map<TransactionId, Holder> holders_;
-  std::int64_t last_start_time_us_ = 0;
   LogIndex overdue_lock_index_ = 0;
   std::set<TransactionId> deferred_transactions_;
   CancellationDeferrals deferrals_;

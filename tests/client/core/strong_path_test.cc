@@ -364,7 +364,7 @@ TEST_F(TransactionTest, QueuesForContendedPartsInShardOrder) {
 
 TEST_F(TransactionTest, DoublesLimitOfDecidersWaitWithEachRetry) {
   submit_request(
-      make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(0)).set_timeout(10s));
+      make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(1)).set_timeout(10s));
   std::vector<std::uint32_t> waits_ms;
   for (int retry_count = 0; retry_count <= 6; ++retry_count) {
     send_reply(take_request(RequestKind::Prepare), {.kind = ReplyKind::Committed});
