@@ -46,7 +46,7 @@ each waiting payment would keep its player's record locked for the whole queue, 
 | Hot item with keys (`pay_one`), 8 and 250 clients | 54,246 and 54,687/s | 69,768 and 68,927/s |
 | Trades of 500 players with keys and pauses: p50; p99 | 7.4; 18.9 ms | 1.9; 7.8 ms |
 
-The rows with keys include the gain of keys without a round of clocks (X8), which came between the runs. With the last step, `pay_guilds` reaches 689/s.
+The rows with keys include the gain of keys without a round of clocks (X8), which came between the runs. With the last step, `pay_guilds` reaches 650/s and `trade` 3,972/s.
 
 Losing a drop does not take one round trip. A simultaneous loser waits for the winner's decision, and its failure must then commit behind it: about 1.6 round trips more than the winner needs.
 With a key, the failure is stored by a further write (I3).

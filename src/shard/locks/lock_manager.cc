@@ -212,9 +212,10 @@ void LockManager::resume_waiters(const Blocker& blocker) {
        item != blocked_waiters_.end() && item->first == blocker; ++item) {
     states.push_back(&states_.at(item->second));
   }
-  const auto prepares =
-      std::ranges::stable_partition(states, std::logical_not(), &WaiterState::is_prepare);
-  std::ranges::sort(prepares, {}, &WaiterState::rank);
+  std::ranges::sort(states, {}, [](const WaiterState* state) {
+    return std::pair(state->is_prepare,
+                     state->is_prepare ? state->rank : Rank(0, state->rank.second));
+  });
   for (WaiterState* state : states) {
     resume_waiter(*state);
   }
