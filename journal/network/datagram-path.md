@@ -63,6 +63,8 @@ packet counts are firm. Each figure is of one run. "Busy cores" includes the ker
 | | UDP | 32.8, 34.7 | 39.1, 41.7 | 3.17, 3.52 | 3.06 | 131, 120 |
 | Dense, 140,000/s on 5 cores | TCP, saturated | 29.6 | 33.7 | 4.82 | 3.46 | 2,751 |
 | | UDP | 25.5 | 30.6 | 4.10 | 3.00 | 120 |
+| Small, 11,250/s on 5 cores | TCP | 107.8 | 128.2 | 1.65, of which 0.9 were stolen | 5.28 | 207 |
+| | UDP | 96.0 | 116.3 | 1.37, of which 0.4 were stolen | 4.16 | 115 |
 | Reference, 150,000/s on 7 cores | TCP | 22.9 | 27.7 | 3.93 | 1.14 | 283 |
 | | With the setting, and no UDP packet in the window | 22.9 | 27.8 | 4.32 | 1.10 | 295 |
 
