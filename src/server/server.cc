@@ -84,8 +84,7 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
                              .segment_bytes = config.settings.wal_segment_bytes,
                              .disk_space = file_systems.wal.get(),
                              .accepts_damage = config.replica_count > 1,
-                             .end_file = options.data_directory / "wal-end",
-                             .uses_ring = true},
+                             .end_file = options.data_directory / "wal-end"},
                             loop);
   if (!wal.is_ok()) {
     return wal.get_status();

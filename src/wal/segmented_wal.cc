@@ -16,8 +16,6 @@ namespace {
 constexpr std::size_t max_retained_buffer_bytes = 8 * mebibyte;
 // Each write has a sync, and on a saturated disk waits for a request of every other writer.
 constexpr std::size_t max_write_bytes = 4 * mebibyte;
-// Their copy and checksum take the event loop about 30 us.
-constexpr std::size_t max_loop_encoded_bytes = 256 * kibibyte;
 constexpr std::size_t recovery_readahead_bytes = 4 * mebibyte;
 
 }  // namespace
@@ -280,30 +278,15 @@ void SegmentedWal::read_slice(const WalBoundary& start, std::size_t max_bytes,
 void SegmentedWal::start_pending_jobs() {
   if (is_waiting_for_space_ && allocate_fragments()) {
     is_waiting_for_space_ = false;
-    start_fragment_writes();
+    disk_.start_job(
+        DiskQueue::Commit, [this] { write_fragments(); },
+        [this] {
+          disk_.write_marker({end_, boot_id_});
+          durable_end_ = end_;
+          ++durable_batch_;
+        });
   }
   pool_.start_maintenance(is_waiting_for_space_ ? closed_buffer_.get_size() : 0);
-}
-
-void SegmentedWal::start_fragment_writes() {
-  const auto finish_batch = [this] {
-    disk_.write_marker({end_, boot_id_});
-    durable_end_ = end_;
-    ++durable_batch_;
-  };
-  const Fragment& fragment = fragments_.front();
-  if (fragments_.size() > 1 || fragment.payload_bytes > max_loop_encoded_bytes ||
-      !accepts_damage_) {
-    disk_.start_job(
-        DiskQueue::Commit, [this] { write_fragments(); }, finish_batch);
-    return;
-  }
-  const std::span<char> blocks = reserve_blocks(
-      staging_buffer_, get_fragment_bytes(fragment.payload_bytes, block_bytes_), block_bytes_);
-  std::string_view remainder = closed_buffer_.get_view();
-  encode_fragment(fragment, end_.position, remainder, blocks);
-  closed_buffer_.clear_contents();
-  disk_.start_block_write(fragment.position, {blocks.data(), blocks.size()}, finish_batch);
 }
 
 bool SegmentedWal::allocate_fragments() {

@@ -62,7 +62,6 @@ class SegmentedWal final : public Wal {
   void write_empty_batch();
   // Submits the closed batch if it waits for space and now fits, and maintains the spare space.
   void start_pending_jobs();
-  void start_fragment_writes();
   // Assigns space to closed_buffer_. Returns false, with no effect, if it does not fit.
   bool allocate_fragments();
   // Blocks. Writes closed_buffer_ and advances end_.

@@ -68,14 +68,6 @@ class WalDisk {
   virtual void start_job(DiskQueue queue, std::function<void()> job,
                          std::function<void()> completion) = 0;
 
-  // As a job of the commit queue that only calls write_blocks.
-  virtual void start_block_write(WalPosition position, std::string_view blocks,
-                                 std::function<void()> completion) {
-    start_job(
-        DiskQueue::Commit, [this, position, blocks] { write_blocks(position, blocks); },
-        std::move(completion));
-  }
-
   // Neither blocks. A write is atomic and survives the process but not a reboot.
   virtual std::optional<WalMarker> read_marker() = 0;
   virtual void write_marker(const WalMarker& marker) = 0;

@@ -1,1 +1,1 @@
-tandemkv_add_library(wal_posix DEPENDS tandemkv_wal tandemkv_runtime ${uring_library})
+tandemkv_add_library(wal_posix DEPENDS tandemkv_wal tandemkv_runtime)

@@ -24,7 +24,6 @@
 #include "runtime/file_operations.h"
 #include "runtime/worker_pool.h"
 #include "wal/posix/marker_file.h"
-#include "wal/posix/write_ring.h"
 #include "wal/segmented_wal.h"
 
 namespace tandemkv {
@@ -94,7 +93,6 @@ class SegmentFile {
   }
 
   [[nodiscard]] bool is_open() const { return file_.is_open(); }
-  [[nodiscard]] int get_descriptor() const { return file_.get_number(); }
 
   [[nodiscard]] bool write_bytes(std::size_t offset, std::string_view bytes) const {
     while (!bytes.empty()) {
@@ -178,7 +176,6 @@ class PosixWalDisk final : public WalDisk {
         lock_(std::move(lock)),
         marker_(std::move(marker)),
         disk_space_(options.disk_space),
-        ring_(options.uses_ring ? WriteRing::open_ring(loop) : nullptr),
         commit_worker_(loop, wal_commit_thread_name, 1),
         maintenance_worker_(loop, "wal-segments", 1),
         read_worker_(loop, "wal-read", 1, ThreadPriority::Background) {}
@@ -250,25 +247,6 @@ class PosixWalDisk final : public WalDisk {
     // A copy-on-write file system needs space for this too.
     while (!open_file_->write_bytes(position.offset, blocks) && wait_for_space()) {
     }
-  }
-
-  // The thread opens each segment, and repeats a write that was short or has found the disk full.
-  void start_block_write(WalPosition position, std::string_view blocks,
-                         std::function<void()> completion) override {
-    if (!ring_ || !open_file_ || open_segment_ != position.segment) {
-      WalDisk::start_block_write(position, blocks, std::move(completion));
-      return;
-    }
-    ring_->start_write(open_file_->get_descriptor(), position.offset, blocks,
-                       [this, position, blocks, completion = std::move(completion)](int result) {
-                         if (result == std::ssize(blocks)) {
-                           completion();
-                           return;
-                         }
-                         errno = -result;
-                         check_space(result >= 0, "cannot write", get_path(position.segment));
-                         WalDisk::start_block_write(position, blocks, completion);
-                       });
   }
 
   std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count) override {
@@ -445,7 +423,6 @@ class PosixWalDisk final : public WalDisk {
   std::size_t last_end_index_ = 1;
   std::vector<SegmentNumber> unsynced_segments_;  // They got their names after the last sync.
   // Last, so that the jobs end before the other members are destroyed.
-  std::unique_ptr<WriteRing> ring_;
   WorkerPool commit_worker_;
   WorkerPool maintenance_worker_;
   WorkerPool read_worker_;

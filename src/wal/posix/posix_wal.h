@@ -25,8 +25,6 @@ struct PosixWalOptions {
   bool accepts_damage = true;       // See SegmentedWal.
   // For the end record, without accepts_damage. Its directory must exist.
   std::filesystem::path end_file;
-  // Writes small batches through io_uring where that is permitted, instead of a thread.
-  bool uses_ring = false;
 };
 
 // Locks the directory. A write waits for disk space. Any other failed write is logged and exits the
