@@ -67,3 +67,35 @@ Refusing such a WAL is right, since treating it as damaged would discard a newer
 The fuzzer writes other versions on purpose and checks that. It also masks its damage bytes, because a forged payload checksum would fail any reader.
 My first mask inverted the bytes, and a review noted that libFuzzer also negates integers. That review found the changed test as strict as before.
 Each of the three fuzzers then ran for 200 s in 4 to 14 processes, with the first mask, without a failure.
+
+## io_uring, a second time
+
+With one core per node, the WAL's thread takes 8% of the core at 1,300 writes per second, and kernel workers 2% more. An earlier probe had io_uring at half of the thread's
+cost, without counting kernel workers. So the ring was built (RING_COMMIT), and removed again (REVERT_COMMIT). Model-labelled; Linux 7.3.
+
+**It blocks the loop when the disk stalls.** ext4 updates the modification time inside the submission, even a non-blocking one, and that waits for the journal.
+The probe wrote every 10 ms to ext4 with a journal, on a loop device that stopped for 50 ms or more at a time, beside another program's syncs. The longest hand-over of a write, in three alternating runs of 150:
+
+| | Longest call on the loop, ms |
+|---|---|
+| `io_uring_submit` | 4.0; 2.0; **131** |
+| Waking the thread | 0.07; 0.04; 0.5 |
+
+That alone rules it out: today a stalled disk delays no causal request. `IOSQE_ASYNC` would avoid it by handing each write to a kernel thread, which is the present design.
+
+**It wakes a worker for each write anyway.** 8 KiB, 1,000 writes per second, three alternating runs. The loop never sleeps, and shares the core that takes the disk's interrupts, as on a machine of one core.
+
+| Target | | Worker wake-ups per write | CPU time of the workers, µs | Write p50, µs |
+|---|---|---|---|---|
+| Disk with a volatile cache and no FUA | Thread | 2.8 to 3.2, and 1.1 to 1.2 of kworkers | 102 to 119 | 203 to 235 |
+| | Ring | 3.1 to 3.4 of kworkers | 95 to 103, besides the submission | **3,946 to 3,975** |
+| The same without `O_DSYNC`, standing for a disk without such a cache | Thread | 1.8 to 2.0 | 37 to 67 | 102 to 141 |
+| | Ring | 0.1 | 0; the submission takes the loop 28 to 43 | 98 to 116 |
+| tmpfs | Thread | 1.0 | 9 to 13 | 50 to 58 |
+| | Ring | 1.0, of io_uring's own thread | 15 | 60 to 63 |
+
+A kworker issues the cache flush. It runs on the core of the interrupt with the default time slice, so it waits for a tick behind a busy loop. That confirms the guess above.
+With five nodes on five cores at 70,000 operations/s (one run each, beside other work), the kworkers of all five took a quarter of one core, and drove its loop away.
+The sync p99 was 18 ms with the ring and 5 ms with the thread, and the cores were busy for 47 and 51 µs per operation, with 5,100 and 6,700 syncs per second.
+
+The ring could pay only on a disk without a volatile cache, under a file system whose submissions never block. Its gain there would be at most 25 µs per write, or 2.5% of a core.

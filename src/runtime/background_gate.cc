@@ -19,6 +19,8 @@ using std::chrono::steady_clock;
 
 // The kernel does not always let the woken loop preempt a thread, so the thread looks for events.
 constexpr auto event_check_interval = std::chrono::microseconds(25);
+// A thread that requests wait for does not always preempt the loop when it wakes.
+constexpr auto scheduling_interval = std::chrono::microseconds(200);
 
 // Returns false after the timeout. std::atomic::wait has none, and spins before it blocks.
 bool wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected,
@@ -40,19 +42,24 @@ void BackgroundGate::attach_thread() {
   has_threads_ = true;
 }
 
-void BackgroundGate::yield_core() {
+void BackgroundGate::yield_between_awaited_jobs() {
+  has_threads_ = true;
+  wait_for_opening(awaited_queue_);
+}
+
+void BackgroundGate::wait_for_opening(Queue& queue) {
   while (::sched_getcpu() == loop_core_) {
-    const std::uint32_t opening_count = opening_count_;
+    const std::uint32_t opening_count = queue.opening_count;
     const std::uint64_t iteration = iteration_count_;
     if (iteration == stalled_iteration_ || is_open()) {
       return;
     }
-    ++parked_count_;
+    ++queue.parked_count;
     end_slice();
-    if (!wait_on_futex(opening_count_, opening_count, stall_timeout_)) {
+    if (!wait_on_futex(queue.opening_count, opening_count, stall_timeout_)) {
       stalled_iteration_ = iteration;
     }
-    --parked_count_;
+    --queue.parked_count;
     if (::sched_getcpu() != loop_core_) {
       end_slice();  // The kernel has found an idle core.
     }
@@ -75,35 +82,50 @@ bool BackgroundGate::is_open() const {
 
 void BackgroundGate::end_slice() {
   if (is_granting_.exchange(0) != 0) {
-    closing_time_ = TimePoint();
     wake_futex(is_granting_, 1);
   }
 }
 
-void BackgroundGate::open_gate(TimePoint end_time, int woken_count) {
-  closing_time_ = end_time;
-  ++opening_count_;
-  if (has_parked_threads()) {
-    wake_futex(opening_count_, woken_count);
+void BackgroundGate::Queue::wake_threads(int woken_count) {
+  ++opening_count;
+  if (parked_count > 0) {
+    wake_futex(opening_count, woken_count);
   }
 }
 
-void BackgroundGate::close_gate() {
+SliceBudget::Time BackgroundGate::close_gate() {
   closing_time_.store(TimePoint(), std::memory_order_relaxed);
   loop_core_.store(::sched_getcpu(), std::memory_order_relaxed);
-  const TimePoint now = steady_clock::now();
-  budget_.record_open_time(now - std::exchange(accounted_time_, now));
+  scheduling_time_ = steady_clock::now();
+  return scheduling_time_ - std::exchange(accounted_time_, scheduling_time_);
 }
 
 void BackgroundGate::begin_wait(Duration timeout) {
   if (has_threads_) {
-    open_gate(steady_clock::now() + timeout, INT_MAX);
+    closing_time_ = steady_clock::now() + timeout;
+    awaited_queue_.wake_threads(INT_MAX);
+    background_queue_.wake_threads(INT_MAX);
   }
 }
 
 void BackgroundGate::end_wait() {
   if (has_threads_) {
-    close_gate();
+    const SliceBudget::Time open_time = close_gate();
+    awaited_queue_.budget.record_open_time(open_time);
+    background_queue_.budget.record_open_time(open_time);
+  }
+}
+
+void BackgroundGate::grant_slice(Queue& queue, SliceBudget::Time busy_time) {
+  const auto slice =
+      duration_cast<std::chrono::nanoseconds>(queue.budget.record_busy_time(busy_time));
+  if (slice.count() > 0 && queue.parked_count > 0) {
+    is_granting_ = 1;
+    closing_time_ = accounted_time_ + slice;
+    queue.wake_threads(1);
+    wait_on_futex(is_granting_, 1, slice);
+    is_granting_ = 0;
+    queue.budget.record_open_time(close_gate());
   }
 }
 
@@ -114,14 +136,12 @@ void BackgroundGate::grant_due_slice() {
   iteration_count_.store(iteration_count_ + 1, std::memory_order_relaxed);
   loop_core_.store(::sched_getcpu(), std::memory_order_relaxed);
   const TimePoint now = steady_clock::now();
-  const auto slice = duration_cast<std::chrono::nanoseconds>(
-      budget_.record_busy_time(now - std::exchange(accounted_time_, now)));
-  if (slice.count() > 0 && has_parked_threads()) {
-    is_granting_ = 1;
-    open_gate(now + slice, 1);
-    wait_on_futex(is_granting_, 1, slice);
-    is_granting_ = 0;
-    close_gate();
+  const SliceBudget::Time busy_time = now - std::exchange(accounted_time_, now);
+  grant_slice(awaited_queue_, busy_time);
+  grant_slice(background_queue_, busy_time);
+  if (abs(accounted_time_ - scheduling_time_) >= scheduling_interval) {
+    scheduling_time_ = accounted_time_;
+    end_expired_time_slice();
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 
 namespace tandemkv {
 
@@ -12,17 +13,22 @@ class SliceBudget {
   using Time = std::chrono::duration<double, std::micro>;
 
   static constexpr double min_share = 1.0 / 16;
-  static constexpr double max_share = 1.0 / 3;
+  static constexpr double late_share = 1.0 / 3;
+  static constexpr double max_share = 1.0 / 2;
   // A slice costs two context switches, about 8 us.
-  static constexpr Time min_slice{80};
+  static constexpr Time short_slice{80};
+  // Once writers wait for the store, throughput matters more, and the loop should batch too.
+  static constexpr Time long_slice{1000};
   static constexpr Time max_slice{5000};
   // After idle time, a burst of requests of 2 to 8 ms is not interrupted.
   static constexpr Time max_advance{500};
 
-  // backlog_ratio is 1 when a further delay of the background work would slow down requests.
+  // From a backlog_ratio of 1 on, the background work slows down requests.
   void set_backlog_ratio(double backlog_ratio) {
-    const double ratio = std::clamp(backlog_ratio, 0.0, 1.0);
-    share_ = min_share + (max_share - min_share) * ratio * ratio;
+    const double lateness = std::clamp(backlog_ratio, 0.0, 1.0);
+    const double overload = std::clamp(5 * (backlog_ratio - 1), 0.0, 1.0);
+    share_ = std::lerp(std::lerp(min_share, late_share, lateness * lateness), max_share, overload);
+    min_slice_ = short_slice + overload * (long_slice - short_slice);
   }
 
   // For the time in which background threads could use the core.
@@ -31,13 +37,14 @@ class SliceBudget {
   // Returns the slice that is due, or zero. Unused credit does not accumulate, so a slice is at
   // most proportional to busy_time.
   [[nodiscard]] Time record_busy_time(Time busy_time) {
-    credit_ = std::clamp(std::min(credit_, min_slice) + busy_time * share_ / (1 - share_),
+    credit_ = std::clamp(std::min(credit_, min_slice_) + busy_time * share_ / (1 - share_),
                          -max_advance, max_slice);
-    return credit_ >= min_slice ? credit_ : Time::zero();
+    return credit_ >= min_slice_ ? credit_ : Time::zero();
   }
 
  private:
   double share_ = min_share;
+  Time min_slice_ = short_slice;
   Time credit_{};
 };
 

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "runtime/system_clocks.h"
+
 namespace tandemkv {
 
 SchedulingAttributes read_thread_scheduling() {
@@ -13,6 +15,9 @@ SchedulingAttributes read_thread_scheduling() {
   syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0);
   return attributes;
 }
+
+// Reading this clock updates the scheduler's account of the thread.
+void end_expired_time_slice() { read_system_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 void set_thread_priority(ThreadPriority priority) {
   SchedulingAttributes attributes = read_thread_scheduling();

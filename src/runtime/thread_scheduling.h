@@ -32,6 +32,11 @@ struct SchedulingAttributes {
 };
 SchedulingAttributes read_thread_scheduling();
 
+// Lets a waiting thread have the core if the caller has used up its time slice, which the kernel
+// otherwise notices only at its next tick (Linux 6.6 or later). Unlike sched_yield, it gives up no
+// share of the core.
+void end_expired_time_slice();
+
 // For the calling thread. A failure costs only latency.
 void set_thread_priority(ThreadPriority priority);
 

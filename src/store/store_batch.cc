@@ -116,7 +116,7 @@ void BatchSorter::add_pair(const StorePair& pair) {
   std::size_t index = hash & mask;
   for (; slots_[index].pair_index != no_pair; index = (index + 1) & mask) {
     if (slots_[index].key_hash == hash && pairs_[slots_[index].pair_index].key == pair.key) {
-      pairs_[slots_[index].pair_index].value = pair.value;
+      pairs_[slots_[index].pair_index] = pair;  // The writer prefetches a key with its value.
       return;
     }
   }

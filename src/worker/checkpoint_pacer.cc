@@ -65,7 +65,8 @@ void CheckpointPacer::set_disk_limits(DiskCondition condition, std::uint64_t max
 
 void CheckpointPacer::run_timers() {
   cache_.check_consistency();
-  store_.set_backlog_ratio(is_store_urgent_ ? 1 : get_lag_ratio() / max_paced_ratio);
+  store_.set_backlog_ratio(
+      std::max(is_store_urgent_ ? 1.0 : 0.0, get_lag_ratio() / max_paced_ratio));
   // Below a fifth of the cache, no share would have an effect.
   if (std::cmp_less_equal(cache_.replay_bytes, memory_budget_.get_cache_limit() / 5)) {
     largest_replica_share_ = 1;

@@ -4,10 +4,12 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
+#include <latch>
 #include <semaphore>
 #include <thread>
 
 #include "runtime/core_affinity.h"
+#include "runtime/worker_pool.h"
 #include "store/store_batch.h"
 #include "tests/storage/store_support.h"
 #include "tests/support/process.h"
@@ -25,7 +27,9 @@ double compute_granted_share(double backlog_ratio, SliceBudget::Time iteration_t
   SliceBudget::Time granted_time{};
   for (int index = 0; index < iteration_count; ++index) {
     const SliceBudget::Time slice = budget.record_busy_time(iteration_time);
-    EXPECT_LE(slice, SliceBudget::min_slice + iteration_time / 2);
+    const auto min_slice = backlog_ratio > 1 ? SliceBudget::long_slice : SliceBudget::short_slice;
+    EXPECT_TRUE(slice == 0us || (slice >= min_slice && slice <= min_slice + iteration_time))
+        << slice.count();
     budget.record_open_time(slice);
     granted_time += slice;
   }
@@ -33,9 +37,10 @@ double compute_granted_share(double backlog_ratio, SliceBudget::Time iteration_t
 }
 
 TEST(SliceBudgetTest, GrantsShareThatFollowsBacklog) {
-  for (const auto iteration_time : {20us, 300us, 8000us}) {
+  for (const auto iteration_time : {20us, 300us, 4000us}) {
     EXPECT_NEAR(compute_granted_share(0, iteration_time), SliceBudget::min_share, 0.001);
     EXPECT_NEAR(compute_granted_share(0.5, iteration_time), 0.13, 0.001);
+    EXPECT_NEAR(compute_granted_share(1, iteration_time), SliceBudget::late_share, 0.001);
     EXPECT_NEAR(compute_granted_share(7, iteration_time), SliceBudget::max_share, 0.001);
   }
 }
@@ -56,7 +61,7 @@ TEST(SliceBudgetTest, ForgetsBackwardStepOfClock) {
 TEST(SliceBudgetTest, AccumulatesNoUnusedCredit) {
   SliceBudget budget;
   for (int index = 0; index < 1000; ++index) {
-    EXPECT_LT(budget.record_busy_time(100us), 2 * SliceBudget::min_slice);
+    EXPECT_LT(budget.record_busy_time(100us), 2 * SliceBudget::short_slice);
   }
 }
 
@@ -188,6 +193,28 @@ TEST_F(BackgroundGateTest, LoopCanJoinParkedThread) {
     return gate.has_parked_threads();
   });
   thread.join();
+}
+
+TEST_F(BackgroundGateTest, BurstOfAwaitedJobsParksAndFinishesBesideSaturatedLoop) {
+  constexpr int job_count = 100'000;
+  EventLoop loop;
+  WorkerPool pool(loop, "test", 2);
+  bool has_parked = false;
+  loop.add_work_hook([&] {
+    has_parked |= loop.get_background_gate().has_parked_threads();
+    return Instant();
+  });
+  // The jobs queue up behind the first two.
+  std::latch submitted(1);
+  int completed_count = 0;
+  for (int index = 0; index < job_count; ++index) {
+    pool.submit_job([&] { submitted.wait(); }, [&] { ++completed_count; });
+  }
+  submitted.count_down();
+  while (completed_count < job_count) {
+    loop.run_iteration();
+  }
+  EXPECT_TRUE(has_parked);
 }
 
 Pairs make_gate_pairs(std::size_t pair_count) {
