@@ -42,24 +42,19 @@ void BackgroundGate::attach_thread() {
   has_threads_ = true;
 }
 
-void BackgroundGate::yield_between_awaited_jobs() {
-  has_threads_ = true;
-  wait_for_opening(awaited_queue_);
-}
-
-void BackgroundGate::wait_for_opening(Queue& queue) {
+void BackgroundGate::yield_core() {
   while (::sched_getcpu() == loop_core_) {
-    const std::uint32_t opening_count = queue.opening_count;
+    const std::uint32_t opening_count = opening_count_;
     const std::uint64_t iteration = iteration_count_;
     if (iteration == stalled_iteration_ || is_open()) {
       return;
     }
-    ++queue.parked_count;
+    ++parked_count_;
     end_slice();
-    if (!wait_on_futex(queue.opening_count, opening_count, stall_timeout_)) {
+    if (!wait_on_futex(opening_count_, opening_count, stall_timeout_)) {
       stalled_iteration_ = iteration;
     }
-    --queue.parked_count;
+    --parked_count_;
     if (::sched_getcpu() != loop_core_) {
       end_slice();  // The kernel has found an idle core.
     }
@@ -86,46 +81,30 @@ void BackgroundGate::end_slice() {
   }
 }
 
-void BackgroundGate::Queue::wake_threads(int woken_count) {
-  ++opening_count;
-  if (parked_count > 0) {
-    wake_futex(opening_count, woken_count);
+void BackgroundGate::open_gate(TimePoint end_time, int woken_count) {
+  closing_time_ = end_time;
+  ++opening_count_;
+  if (has_parked_threads()) {
+    wake_futex(opening_count_, woken_count);
   }
 }
 
-SliceBudget::Time BackgroundGate::close_gate() {
+void BackgroundGate::close_gate() {
   closing_time_.store(TimePoint(), std::memory_order_relaxed);
   loop_core_.store(::sched_getcpu(), std::memory_order_relaxed);
   scheduling_time_ = steady_clock::now();
-  return scheduling_time_ - std::exchange(accounted_time_, scheduling_time_);
+  budget_.record_open_time(scheduling_time_ - std::exchange(accounted_time_, scheduling_time_));
 }
 
 void BackgroundGate::begin_wait(Duration timeout) {
   if (has_threads_) {
-    closing_time_ = steady_clock::now() + timeout;
-    awaited_queue_.wake_threads(INT_MAX);
-    background_queue_.wake_threads(INT_MAX);
+    open_gate(steady_clock::now() + timeout, INT_MAX);
   }
 }
 
 void BackgroundGate::end_wait() {
   if (has_threads_) {
-    const SliceBudget::Time open_time = close_gate();
-    awaited_queue_.budget.record_open_time(open_time);
-    background_queue_.budget.record_open_time(open_time);
-  }
-}
-
-void BackgroundGate::grant_slice(Queue& queue, SliceBudget::Time busy_time) {
-  const auto slice =
-      duration_cast<std::chrono::nanoseconds>(queue.budget.record_busy_time(busy_time));
-  if (slice.count() > 0 && queue.parked_count > 0) {
-    is_granting_ = 1;
-    closing_time_ = accounted_time_ + slice;
-    queue.wake_threads(1);
-    wait_on_futex(is_granting_, 1, slice);
-    is_granting_ = 0;
-    queue.budget.record_open_time(close_gate());
+    close_gate();
   }
 }
 
@@ -136,11 +115,16 @@ void BackgroundGate::grant_due_slice() {
   iteration_count_.store(iteration_count_ + 1, std::memory_order_relaxed);
   loop_core_.store(::sched_getcpu(), std::memory_order_relaxed);
   const TimePoint now = steady_clock::now();
-  const SliceBudget::Time busy_time = now - std::exchange(accounted_time_, now);
-  grant_slice(awaited_queue_, busy_time);
-  grant_slice(background_queue_, busy_time);
-  if (abs(accounted_time_ - scheduling_time_) >= scheduling_interval) {
-    scheduling_time_ = accounted_time_;
+  const auto slice = duration_cast<std::chrono::nanoseconds>(
+      budget_.record_busy_time(now - std::exchange(accounted_time_, now)));
+  if (slice.count() > 0 && has_parked_threads()) {
+    is_granting_ = 1;
+    open_gate(now + slice, 1);
+    wait_on_futex(is_granting_, 1, slice);
+    is_granting_ = 0;
+    close_gate();
+  } else if (abs(now - scheduling_time_) >= scheduling_interval) {
+    scheduling_time_ = now;
     end_expired_time_slice();
   }
 }

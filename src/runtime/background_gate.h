@@ -21,17 +21,12 @@ class BackgroundGate final : public YieldHandler {
   // does.
   explicit BackgroundGate(int epoll_descriptor,
                           Duration stall_timeout = std::chrono::milliseconds(20))
-      : epoll_descriptor_(epoll_descriptor), stall_timeout_(stall_timeout) {
-    awaited_queue_.budget.set_backlog_ratio(1);
-  }
+      : epoll_descriptor_(epoll_descriptor), stall_timeout_(stall_timeout) {}
 
   // Lowers the priority of the calling thread, and activates its yield points. The thread must end
   // before the gate is destroyed.
   void attach_thread();
-  void yield_core() override { wait_for_opening(background_queue_); }
-  // For a thread whose jobs requests wait for, before a job that directly follows another. Such
-  // threads get SliceBudget::late_share, besides the share of the attached ones.
-  void yield_between_awaited_jobs();
+  void yield_core() override;
 
   // The functions below are for the loop's thread. These two enclose each blocking wait.
   void begin_wait(Duration timeout);
@@ -39,37 +34,22 @@ class BackgroundGate final : public YieldHandler {
   // Call after each iteration. Blocks for a slice if one is due and a thread is parked.
   void grant_due_slice();
   // See SliceBudget.
-  void set_backlog_ratio(double backlog_ratio) {
-    background_queue_.budget.set_backlog_ratio(backlog_ratio);
-  }
-  [[nodiscard]] bool has_parked_threads() const {
-    return background_queue_.parked_count > 0 || awaited_queue_.parked_count > 0;
-  }
+  void set_backlog_ratio(double backlog_ratio) { budget_.set_backlog_ratio(backlog_ratio); }
+  [[nodiscard]] bool has_parked_threads() const { return parked_count_ > 0; }
 
  private:
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  struct Queue {
-    SliceBudget budget;  // Of the loop's thread.
-    std::atomic<int> parked_count = 0;
-    std::atomic<std::uint32_t> opening_count = 0;  // The futex of the parked threads.
-
-    void wake_threads(int woken_count);
-  };
-
-  void wait_for_opening(Queue& queue);
-  void grant_slice(Queue& queue, SliceBudget::Time busy_time);
-  // Returns the time for which the gate was open.
-  SliceBudget::Time close_gate();
+  void open_gate(TimePoint end_time, int woken_count);
+  void close_gate();
   [[nodiscard]] bool is_open() const;
   void end_slice();
 
   const int epoll_descriptor_;
   const Duration stall_timeout_;
-  Queue background_queue_;
-  Queue awaited_queue_;
   // Of the loop's thread.
-  TimePoint accounted_time_;   // The budgets have recorded the time before it.
+  SliceBudget budget_;
+  TimePoint accounted_time_;   // budget_ has recorded the time before it.
   TimePoint scheduling_time_;  // When the kernel last chose a thread for the core.
 
   std::atomic<bool> has_threads_ = false;
@@ -77,7 +57,9 @@ class BackgroundGate final : public YieldHandler {
   std::atomic<std::uint64_t> iteration_count_ = 0;
   std::atomic<std::uint64_t> stalled_iteration_ = UINT64_MAX;
   std::atomic<TimePoint> closing_time_;
-  std::atomic<std::uint32_t> is_granting_ = 0;  // The futex of the loop.
+  std::atomic<int> parked_count_ = 0;
+  std::atomic<std::uint32_t> opening_count_ = 0;  // The futex of parked threads.
+  std::atomic<std::uint32_t> is_granting_ = 0;    // The futex of the loop.
 };
 
 }  // namespace tandemkv

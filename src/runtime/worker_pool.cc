@@ -100,12 +100,6 @@ void WorkerPool::run_tasks() {
           }
         });
     lock.lock();
-    // In a burst of jobs, several threads would together take most of the loop's core.
-    if (priority_ == ThreadPriority::Foreground && max_thread_count_ > 1 && can_start_task()) {
-      lock.unlock();
-      loop_.get_background_gate().yield_between_awaited_jobs();
-      lock.lock();
-    }
   }
 }
 

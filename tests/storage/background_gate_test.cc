@@ -4,12 +4,10 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
-#include <latch>
 #include <semaphore>
 #include <thread>
 
 #include "runtime/core_affinity.h"
-#include "runtime/worker_pool.h"
 #include "store/store_batch.h"
 #include "tests/storage/store_support.h"
 #include "tests/support/process.h"
@@ -193,28 +191,6 @@ TEST_F(BackgroundGateTest, LoopCanJoinParkedThread) {
     return gate.has_parked_threads();
   });
   thread.join();
-}
-
-TEST_F(BackgroundGateTest, BurstOfAwaitedJobsParksAndFinishesBesideSaturatedLoop) {
-  constexpr int job_count = 100'000;
-  EventLoop loop;
-  WorkerPool pool(loop, "test", 2);
-  bool has_parked = false;
-  loop.add_work_hook([&] {
-    has_parked |= loop.get_background_gate().has_parked_threads();
-    return Instant();
-  });
-  // The jobs queue up behind the first two.
-  std::latch submitted(1);
-  int completed_count = 0;
-  for (int index = 0; index < job_count; ++index) {
-    pool.submit_job([&] { submitted.wait(); }, [&] { ++completed_count; });
-  }
-  submitted.count_down();
-  while (completed_count < job_count) {
-    loop.run_iteration();
-  }
-  EXPECT_TRUE(has_parked);
 }
 
 Pairs make_gate_pairs(std::size_t pair_count) {
