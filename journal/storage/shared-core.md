@@ -40,9 +40,12 @@ A thread on another core than the loop's goes on. On the loop's core it parks, u
 - The kernel does not always let the woken loop preempt, so the thread polls the loop's epoll descriptor every 25 µs, and knows its timeout.
 - A slice is a timed wait of the loop. If the thread blocks on the disk meanwhile, the loop loses that one slice, and grants no other until a thread parks again.
 - The minimum share grows from a sixteenth to a third with the square of the checkpoint's backlog. Merges need no signal of their own: under pressure the batches wait for them, which raises that backlog.
+- Once writers are slowed, the share grows to a half, and slices to 1 ms.
 - Idle time counts toward the share, so a loop that often sleeps grants nothing. Unused credit is dropped, since spending it later would be a stall.
 - A loop that joins a thread, or waits for its lock, completes no iteration. After 20 ms the threads ignore the gate.
 - Loads and WAL writes are not gated: requests wait for them, and they run for tens of µs between blocking calls.
+- Such a thread does not always preempt a loop that never sleeps. So every 200 µs that loop reads its CPU clock, which makes the kernel check its time slice. In a probe, the p99 of a WAL write fell from 3.0 to 3.7 ms to 1.1 to 2.0.
+  In the overloaded dense runs below, the causal p99 was 2.8 to 4.8 ms with it, and 3.4 to 5.6 without.
 
 The thread that measures the disk was a surprise: at nice 0, it caused a seventh of the long waits. It is gated too.
 
@@ -55,3 +58,24 @@ Five nodes on five cores, dense shape, 80,000 operations/s, data on tmpfs with 2
 | Waits above 1 ms | 1.31% | 0.00% |
 | Waits of 0.25 to 1 ms | 1.03% | 0.26% |
 | Shorter waits | 0.10% | 0.65% |
+
+On an idle VM, against the parent of `de24c20d`, whose loops are not pinned on five cores. Three alternating runs of 10 to 18 s, with frequent checkpoints, few merges, and clients on TCP. Another cluster ran beside each. No full run was made.
+
+| Five nodes on five cores | Before: causal; strong p99, ms | After |
+|---|---|---|
+| Dense, 60,000/s, tmpfs with 250 µs per WAL write | 1.68 to 1.92; 4.2 to 4.8 | **0.78 to 0.80; 2.4 to 2.5** |
+| Dense, 45,000/s, one shared disk | 1.31 to 1.60; 4.0 to 4.5 | 1.55 to 1.62; 4.4 to 4.7 |
+| The same at 65,000/s | 1.8 to 2.1; 5.2 to 5.9 | **2.8 to 4.8; 7.2 to 11.5** |
+| 36,000 causal operations/s and 10,500 cold logins/s (strong) in bursts, tmpfs | 4.6 to 6.0; 12.3 to 13.7 | 2.6 to 3.7; 6.0 to 7.9 |
+| Saves of 30 KB far beyond capacity, tmpfs: completed per second | 4,417; 5,618; 6,043 | **3,759; 5,512; 5,309** |
+
+**On the shared disk it gains nothing, and loses near saturation.** The suspected cause is that one loop is pinned to the core that takes the interrupts and the kworkers of all five WALs, about 6,800 syncs per second,
+where unpinned loops took turns. That is not verified. Machines with their own disks would not have it. The next steps are to run without that core, to make fewer syncs ([wal-io](wal-io.md)), and to unpin all loops when one core is that unequal.
+
+**Overloaded saves are 2 to 15% slower.** The cores are 4.8 to 4.9 busy instead of 5.0, and a loop that never waits for the store sends more packets per save. A cap of a third with short slices lost 14 to 16%, on a busy VM.
+
+## What failed
+
+- **Gating loads** (`8343f192`, removed in `c3f03baa`). Load threads that went from job to job parked too, with a third of the core. In the login runs above, the causal p99 rose to 3.3 to 4.7 ms, and that of logins to 8.4 to 11.9.
+- **Overlapping the sorter's cache misses** in chunks of 16 pairs. With the main job's groups it took 73 to 85 ns per pair instead of 75 to 80, and only groups of 400,000 pairs gained, by a quarter.
+  The batch thread's profile is flat: sorting with its hash table is a quarter, and no function of the store has more than 7%. Its cost per operation was not reduced; sharing the core adds 0.2 to 0.5 µs.

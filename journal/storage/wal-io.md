@@ -71,7 +71,7 @@ Each of the three fuzzers then ran for 200 s in 4 to 14 processes, with the firs
 ## io_uring, a second time
 
 With one core per node, the WAL's thread takes 8% of the core at 1,300 writes per second, and kernel workers 2% more. An earlier probe had io_uring at half of the thread's
-cost, without counting kernel workers. So the ring was built (RING_COMMIT), and removed again (REVERT_COMMIT). Model-labelled; Linux 7.3.
+cost, without counting kernel workers. So the ring was built (`687730cd`), and removed again (`d8af7df0`). Model-labelled; Linux 7.3.
 
 **It blocks the loop when the disk stalls.** ext4 updates the modification time inside the submission, even a non-blocking one, and that waits for the journal.
 The probe wrote every 10 ms to ext4 with a journal, on a loop device that stopped for 50 ms or more at a time, beside another program's syncs. The longest hand-over of a write, in three alternating runs of 150:
@@ -99,3 +99,17 @@ With five nodes on five cores at 70,000 operations/s (one run each, beside other
 The sync p99 was 18 ms with the ring and 5 ms with the thread, and the cores were busy for 47 and 51 µs per operation, with 5,100 and 6,700 syncs per second.
 
 The ring could pay only on a disk without a volatile cache, under a file system whose submissions never block. Its gain there would be at most 25 µs per write, or 2.5% of a core.
+
+## The interval between writes
+
+An idle VM, three runs of 14 s each, five nodes on five cores, with clients on TCP. The dense shape ran on the disk at 65,000 operations/s, beyond its limits, and the small one on tmpfs with 250 µs added per write.
+
+| Interval | Dense: syncs/s | WAL thread, µs/op | Causal p99, ms | Strong p50, ms | Small: strong p99, ms |
+|---|---|---|---|---|---|
+| Twice a write, at most 500 µs | 6,800 to 7,000 | 11.3 to 11.9 | 9.3 to 25 | 1.3 to 1.4 | 1.10 to 1.15 |
+| Twice a write, at most 1 ms (kept) | 6,100 to 7,200 | 10.2 to 10.7 | 2.8 to 4.8 | 1.2 to 1.5 | 1.10 to 1.15 |
+| 1 ms | 5,500 to 6,600 | 9.6 to 10.1 | 2.6 to 15 | 1.4 to 1.7 | 1.09 to 1.17 |
+| 2 ms | 5,300 to 5,500 | 8.5 to 9.0 | 3.2 to 5.1 | 1.8 to 1.9 | |
+
+500 µs gains nothing in these shapes. The interval hardly sets the rate. The probable reason: with fewer than about 4,000 strong requests per second, `BatchTimer` takes the waiters for one sequential caller, and starts a write for each.
+Telling callers apart by their connections might save a third of the writes. It is not built. The cost is per write, so the copy and the checksum were left alone.
