@@ -1,7 +1,6 @@
 #include "player.h"
 
 #include <map>
-#include <utility>
 
 namespace game {
 namespace {
@@ -97,15 +96,14 @@ Status Player::set_position(const std::string& position) {
       .status;
 }
 
-// The channel is on another shard, and a causal write stays on one, so a read tests the token.
+// The channel is on another shard than the token, so only a strong request can require that. After
+// a separate test of the token, a delayed or restored write could still follow a takeover.
 Status Player::send_message(const std::string& channel, const std::string& text) {
-  if (Reply reply = session_.run_repeatable(make_fenced_request(Consistency::Causal));
-      !reply.is_ok()) {
-    return std::move(reply.status);
-  }
-  Request request(Consistency::Causal);
-  request.append_element("channel:" + channel, "messages", name_ + ": " + text, channel_capacity);
-  return session_.run_causal_write(request).status;
+  const std::string channel_key = "channel:" + channel;
+  Request request = make_fenced_request();
+  request.append_element(channel_key, "messages", name_ + ": " + text, channel_capacity)
+      .set_decider(channel_key);
+  return session_.run_once(request);
 }
 
 Reply Player::read_messages(const std::string& channel) {

@@ -13,9 +13,9 @@ namespace game {
 //
 //   player:NAME          position, coins, item:ITEM (a count), offer:ITEM (a price), escrow:AUCTION
 //   {player:NAME}:login  owner; this lock expires unless its game server renews it
-//   {player:NAME}:fence  token of the last login; it has no deadline, so a test of it needs no
-//   clock channel:NAME         messages, a capped list auction:NAME         seller, item, price,
-//   bidder, and open until it closes
+//   {player:NAME}:fence  token of the last login; it has no deadline, so its test needs no clock
+//   channel:NAME         messages, a capped list
+//   auction:NAME         seller, item, price, bidder, and open until it closes
 class Player {
  public:
   Player(tandemkv::Client& client, const std::string& name);

@@ -84,11 +84,22 @@ def test_former_server_writes_nothing_after_a_takeover(make_cluster):
 
 def test_lost_causal_writes_are_restored(lossy_cluster, capfd):
     with start_game_server(lossy_cluster) as server:
-        server.require_ok("ada login", "ada move 3,4", "ada say town hello")
+        server.require_ok("ada login", "ada move 1,2", "ada move 3,4")
         lossy_cluster.restart_node(1)
         assert server.run_line("ada show") == "ok coins=100 position=3,4"
-        assert server.run_line("ada read town") == "ok messages=[ada: hello]"
     assert "rolled_back: restoring 2 causal writes" in capfd.readouterr().err
+
+
+def test_former_server_restores_no_write_after_a_takeover(lossy_cluster):
+    with start_game_server(lossy_cluster) as first, start_game_server(lossy_cluster) as second:
+        first.require_ok("ada login", "ada say town hello", "ada move 1,2")
+        lossy_cluster.restart_node(1)
+        lossy_cluster.run_client_command("set-expiry", "{player:ada}:login", "0")
+        second.require_ok("ada login")
+        messages = second.run_line("ada read town")
+        first.require_refusal("ada logout")
+        assert second.run_line("ada read town") == messages
+        assert second.run_line("ada show") == "ok coins=100"
 
 
 def test_restored_write_is_repeated_after_its_timeout(lossy_cluster):
