@@ -44,3 +44,8 @@ The same build with a sixteenth of the shards, sessions and rate, but all 5,000 
 - **Packets between nodes grow with the cluster:** 20 per operation on 200 nodes, which already fills the tunnel, as the equal count at twice the rate shows. The suspect is the round of heartbeats to about 26 peers that each key and deadline starts.
 - **A strong write takes three round trips,** for the same reason.
 - The tail is set by machines that lose time to their hosts. 69 times a node gave up its leaderships for that reason.
+
+## The next questions
+
+3. Does the datagram path win on separate machines too, with TLS and an MTU of 1,500? Loopback overstates the cost of TCP's acknowledgements. Nine machines answer this.
+4. Did keys and deadlines cause the 20 packets per operation, and what limits the full load without their rounds? Only the full size shows that.
