@@ -23,17 +23,17 @@ class BatchQueue {
     connection.input_iteration = iteration_;
     received_bytes_ += byte_count;
     is_server_ |= connection.is_inbound;
-    has_waiting_input_ |= connection.is_inbound && has_reached_limit;
+    has_waiting_input_ |= (connection.is_inbound || connection.is_link) && has_reached_limit;
   }
   // Whether the output answers input of this iteration, which the other side has already batched.
   [[nodiscard]] bool is_answering(const TcpConnection& connection) const {
-    return connection.is_inbound && connection.input_iteration == iteration_;
+    return connection.serves_client() && connection.input_iteration == iteration_;
   }
   // Each iteration reads a client only up to its limit, so long sends of a link's backlog would
   // starve it. Links must still carry all that the input adds (journal/network/link-window.md). A
   // client has no limit, since it may run one iteration per frame of its game.
   [[nodiscard]] std::size_t get_send_limit(const TcpConnection& connection) const {
-    if (connection.is_inbound) {
+    if (connection.serves_client()) {
       return std::max(connection.max_read_bytes, 256 * kibibyte);
     }
     return is_server_ ? (has_waiting_input_ ? 32 : 256) * kibibyte + 2 * received_bytes_ : SIZE_MAX;
@@ -52,7 +52,7 @@ class BatchQueue {
   bool start_batch(TcpConnection& connection, Instant now, Instant max_time) {
     if (std::exchange(connection.has_new_item, false)) {
       connection.batch_timer.add_item(
-          now, connection.is_inbound ? inbound_timing_ : connection.batch_timing);
+          now, connection.serves_client() ? inbound_timing_ : connection.batch_timing);
     }
     const Instant send_time = connection.batch_timer.get_due_time();
     const std::size_t byte_count = connection.get_queued_bytes();
@@ -100,7 +100,7 @@ class BatchQueue {
   BatchTiming inbound_timing_;
   std::uint64_t iteration_ = 1;
   std::size_t received_bytes_ = 0;  // In this iteration.
-  bool has_waiting_input_ = false;  // One of its reads of an inbound connection reached the limit.
+  bool has_waiting_input_ = false;  // One of its reads of a client or link reached the limit.
   bool is_server_ = false;
 };
 

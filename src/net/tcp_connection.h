@@ -76,6 +76,8 @@ struct TcpConnection {
     return !account || (!account->input.is_waiting() &&
                         (!is_output_full() || account->input.get_reserved_bytes() > 0));
   }
+  // A link may send on an inbound connection, and then batches as an outbound one does.
+  [[nodiscard]] bool serves_client() const { return is_inbound && !is_link; }
   [[nodiscard]] bool awaits_input() const { return !has_input_ended && is_readable(); }
   [[nodiscard]] bool may_have_undelivered_input() const {
     return phase == Phase::Open && handler != nullptr && (!has_input_ended || has_deferred_input);
@@ -130,7 +132,7 @@ struct TcpConnection {
   bool has_new_item = false;  // This iteration has added output that a request waits for.
   std::uint32_t watched_events = 0;
   BatchTimer batch_timer;
-  BatchTiming batch_timing;           // Unless is_inbound.
+  BatchTiming batch_timing;           // Unless it serves_client.
   std::uint64_t input_iteration = 0;  // The last one that read the socket.
   FileDescriptor socket;
   const DatagramStream* stream = nullptr;  // Only while socket is closed.

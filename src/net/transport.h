@@ -67,8 +67,8 @@ class Transport {
   virtual ByteBuffer* get_timed_output(ConnectionId connection, Duration /*max_delay*/) {
     return get_output(connection);
   }
-  // For an outbound connection, or with ConnectionId::None for all inbound ones, whose answers to
-  // the current input never wait. By default each loop iteration sends a batch.
+  // For an outbound connection or a link, or with ConnectionId::None for all others, whose answers
+  // to the current input never wait. By default each loop iteration sends a batch.
   virtual void set_batch_timing(ConnectionId /*connection*/, BatchTiming /*timing*/) {}
   // Appends bytes, which complete the last frame of the output. TCP does so without a copy.
   virtual void adopt_output(ConnectionId connection, ByteBuffer bytes) {

@@ -49,12 +49,14 @@ struct Heartbeat {
   NodeLoad load;
   bool has_clock_quorum = false;
   WalBoundary wal_end;  // V4: the durable end of the sender's WAL, only with replica_count = 1.
+  BootId boot_id = BootId::None;  // The sender's, only on a connection that the receiver opened.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.hears_receiver, self.needs_link, self.is_stopping, self.requests_reply, self.epoch,
           self.send_time_us, self.echo_time_us, self.wall_time_us, self.steady_time_us, self.health,
           self.disk, self.write_rate_plus_one, self.sample_sequence, self.heard_sample_sequence,
           self.load, self.has_clock_quorum, self.disk.lacks_outcome_space, self.wal_end);
+    visit.visit_added_if(self.boot_id != BootId::None, self.boot_id);
   }
 };
 

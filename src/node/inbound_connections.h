@@ -12,7 +12,7 @@
 namespace tandemkv {
 
 // Authorizes the connections of peers, clients and operators, and passes their frames on.
-class InboundConnections final : public TransportHandler {
+class InboundConnections final : public TransportHandler, public PeerFrameHandler {
  public:
   // Gets each AdminRequest, and sends it an AdminReply, at once or later.
   using AdminHandler = std::function<void(ConnectionId, const AdminRequest&)>;
@@ -31,7 +31,9 @@ class InboundConnections final : public TransportHandler {
         identity_poll_(identity_poll),
         links_(links),
         reachability_(reachability),
-        worker_(worker) {}
+        worker_(worker) {
+    links.set_frame_handler(*this);
+  }
 
   // Until then, every connection is closed at its Hello.
   void start_accepting() { is_accepting_ = true; }
@@ -74,7 +76,7 @@ class InboundConnections final : public TransportHandler {
   bool send_description(ConnectionId connection, Connection& state);
   bool admit_client(ConnectionId connection, Connection& state);
   bool handle_client_frame(ConnectionId connection, Connection& state, std::string_view payload);
-  bool handle_peer_frame(NodeId sender, std::string_view payload);
+  bool handle_peer_frame(NodeId sender, std::string_view payload) override;
 
   const NodeId node_id_;
   const ClusterConfig& config_;

@@ -75,6 +75,13 @@ bool PeerLinks::has_recent_heartbeat(const Link& link) const {
                                   settings_.failure_timeout + link.state.timeout_extension;
 }
 
+// Every frame must be of the boot that the link names. The outbound connection may lead to an
+// earlier process, or to another machine with the same node id.
+bool PeerLinks::is_outbound_input_current(const Link& link) {
+  return link.inbound != ConnectionId::None && link.outbound_boot_id != BootId::None &&
+         link.outbound_boot_id == link.state.boot_id;
+}
+
 bool PeerLinks::is_recent(Instant time) const {
   return clock_.get_time() - time < 2 * settings_.get_shard_timeout();
 }
@@ -85,7 +92,8 @@ void PeerLinks::connect_link(NodeId node, Link& link) {
     return;
   }
   link.connect_time = clock_.get_time();
-  link.state.connection = transport_.open_connection(address, *this);
+  link.state.connection = link.outbound = transport_.open_connection(address, *this);
+  nodes_by_outbound_[link.outbound] = node;
   transport_.send_message(
       link.state.connection,
       Hello{wire_version, config_.name, config_.shard_count, node, map_.cluster_id,
@@ -97,10 +105,32 @@ void PeerLinks::connect_link(NodeId node, Link& link) {
 }
 
 void PeerLinks::close_outbound(Link& link) {
-  if (link.state.connection != ConnectionId::None) {
-    transport_.close_connection(std::exchange(link.state.connection, ConnectionId::None));
+  if (link.outbound != ConnectionId::None) {
+    transport_.close_connection(link.outbound);
   }
+  forget_outbound(link);
+}
+
+void PeerLinks::forget_outbound(Link& link) {
+  nodes_by_outbound_.erase(link.outbound);
+  link.state.connection = link.outbound = ConnectionId::None;
+  link.outbound_boot_id = BootId::None;
   link.is_heard_by_peer = false;
+}
+
+// Frames may overtake those on the other connection, which the protocol tolerates, except that a
+// vote must follow its sender's settings.
+void PeerLinks::choose_connection(NodeId node, Link& link) {
+  const bool uses_inbound = link.state.is_alive && node < node_id_ && map_.cluster_version >= 4;
+  const ConnectionId connection = uses_inbound ? link.inbound : link.outbound;
+  if (std::exchange(link.state.connection, connection) == connection) {
+    return;
+  }
+  if (uses_inbound) {
+    transport_.disable_send_timeout(connection);
+    send_heartbeat(node, link);  // Its boot_id admits the later frames.
+  }
+  transport_.send_message(connection, SettingsNotice{map_.settings, map_.cluster_version});
 }
 
 void PeerLinks::send_heartbeat(NodeId node, Link& link, bool requests_reply) {
@@ -121,8 +151,8 @@ void PeerLinks::send_heartbeat(NodeId node, Link& link, bool requests_reply) {
                 link.has_confirmed_hearing ? (now + link.clock_offset.value()).count() : 0,
                 clock_.get_wall_time().count(), cluster_clock_.get_steady_time().count(), health,
                 own_state_.disk, own_state_.write_rate + 1, cluster_clock_.allocate_sequence(),
-                link.heard_sample_sequence, own_state_.load, cluster_clock_.has_quorum(),
-                wal_end_});
+                link.heard_sample_sequence, own_state_.load, cluster_clock_.has_quorum(), wal_end_,
+                link.state.connection != link.outbound ? own_state_.boot_id : BootId::None});
 }
 
 void PeerLinks::send_heartbeats() {
@@ -153,8 +183,8 @@ Instant PeerLinks::request_heartbeats() {
 }
 
 void PeerLinks::update_liveness(NodeId node, Link& link) {
-  const bool is_alive = link.state.connection != ConnectionId::None && link.is_heard_by_peer &&
-                        has_recent_heartbeat(link);
+  const bool is_alive =
+      link.outbound != ConnectionId::None && link.is_heard_by_peer && has_recent_heartbeat(link);
   if (!is_alive) {
     cluster_clock_.erase_sample(node);
   }
@@ -171,6 +201,7 @@ void PeerLinks::update_liveness(NodeId node, Link& link) {
     }
     link.is_peer_at_fault =
         !is_alive && was_established && !link.state.is_stopping && is_recent(link.needed_time);
+    choose_connection(node, link);
     link.stream.discard_replies();
     link.window.reset_connection(link.state.connection,
                                  std::min(link.min_round_trip, settings_.failure_timeout));
@@ -190,7 +221,7 @@ ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& 
     link.min_round_trip = Duration::max();
   }
   link.requested_time = clock_.get_time();
-  if (link.state.connection == ConnectionId::None) {
+  if (link.outbound == ConnectionId::None) {
     connect_link(hello.sender, link);
   }
   return previous;
@@ -498,7 +529,10 @@ void PeerLinks::run_timers(Duration lateness) {
   std::size_t needed_count = 0;
   for (auto& [node, link] : links_) {
     // A large frame can take longer than failure_timeout if the link has just become slow.
-    if (const std::size_t byte_count = transport_.get_partial_frame_bytes(link.inbound);
+    if (const std::size_t byte_count =
+            transport_.get_partial_frame_bytes(link.inbound) +
+            (is_outbound_input_current(link) ? transport_.get_partial_frame_bytes(link.outbound)
+                                             : 0);
         std::exchange(link.partial_frame_bytes, byte_count) < byte_count) {
       link.contact_time = now;
     }
@@ -513,7 +547,7 @@ void PeerLinks::run_timers(Duration lateness) {
     }
     const bool is_clock_link =
         link.state.is_alive && !(link.shard_use_time && is_recent(*link.shard_use_time));
-    if (is_heartbeat_due && is_needed && link.state.connection == ConnectionId::None) {
+    if (is_heartbeat_due && is_needed && link.outbound == ConnectionId::None) {
       connect_link(node, link);
     } else if (is_clock_link ? is_clock_heartbeat_due : is_heartbeat_due) {
       send_heartbeat(node, link);
@@ -531,36 +565,53 @@ void PeerLinks::run_timers(Duration lateness) {
   run_window_timers();
 }
 
-void PeerLinks::report_error(ConnectionId connection, std::string_view message) {
-  for (auto& [node, link] : links_) {
-    if (link.state.connection == connection && link.last_error != message) {
-      link.last_error = message;
-      spdlog::error("node {} refuses the link from node {}: {}", node, node_id_,
-                    absl::CHexEscape(std::string(message)));
-    }
+void PeerLinks::report_error(NodeId node, Link& link, std::string_view message) {
+  if (link.last_error != message) {
+    link.last_error = message;
+    spdlog::error("node {} refuses the link from node {}: {}", node, node_id_,
+                  absl::CHexEscape(std::string(message)));
   }
 }
 
+void PeerLinks::preview_frames(std::string_view frames) { frame_handler_->preview_frames(frames); }
+
 void PeerLinks::handle_frame(ConnectionId connection, std::string_view payload) {
-  Refusal refusal;
-  // An empty node is about to join.
-  if (get_frame_type<MessageType>(payload) == Refusal::type && decode_frame(payload, refusal) &&
-      !refusal.message.starts_with(empty_node_message)) {
-    report_error(connection, refusal.message);
+  const NodeId node = nodes_by_outbound_.at(connection);
+  Link& link = get_link(node);
+  const auto type = get_frame_type<MessageType>(payload);
+  if (type == Refusal::type) [[unlikely]] {
+    // An empty node is about to join.
+    if (Refusal refusal;
+        decode_frame(payload, refusal) && !refusal.message.starts_with(empty_node_message)) {
+      report_error(node, link, refusal.message);
+    }
+    return;
+  }
+  if (type == Heartbeat::type && !is_outbound_input_current(link)) [[unlikely]] {
+    if (Heartbeat heartbeat;
+        decode_frame(payload, heartbeat) && heartbeat.boot_id != BootId::None &&
+        std::exchange(link.outbound_boot_id, heartbeat.boot_id) == BootId::None) {
+      transport_.set_frame_limit(connection, max_node_frame_bytes);  // It is then read as a link.
+    }
+  }
+  if (!is_outbound_input_current(link)) [[unlikely]] {
+    return;
+  }
+  link.contact_time = clock_.get_time();
+  if (!frame_handler_->handle_peer_frame(node, payload)) {
+    close_outbound(link);
+    update_liveness(node, link);
   }
 }
 
 void PeerLinks::handle_close(ConnectionId connection, const Status& reason) {
+  const NodeId node = nodes_by_outbound_.at(connection);
+  Link& link = get_link(node);
   if (reason.code == ErrorCode::Unauthorized) {
-    report_error(connection, reason.message);
+    report_error(node, link, reason.message);
   }
-  for (auto& [node, link] : links_) {
-    if (link.state.connection == connection) {
-      link.state.connection = ConnectionId::None;
-      link.is_heard_by_peer = false;
-      update_liveness(node, link);
-    }
-  }
+  forget_outbound(link);
+  update_liveness(node, link);
 }
 
 }  // namespace tandemkv

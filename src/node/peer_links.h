@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -31,8 +33,19 @@ struct PeerSummary {
   bool has_clock_quorum = false;  // Any of them.
 };
 
-// The links to other nodes, and failure detection per pair of nodes. A node sends on the connection
-// that it opened and receives on the one that the peer opened. It handles the outbound connections.
+class PeerFrameHandler {
+ public:
+  virtual ~PeerFrameHandler() = default;
+  // As that of TransportHandler.
+  virtual void preview_frames(std::string_view frames) = 0;
+  // Returns false if the frame is malformed.
+  virtual bool handle_peer_frame(NodeId sender, std::string_view payload) = 0;
+};
+
+// The links to other nodes, and failure detection per pair of nodes. Each node opens a connection,
+// and sends on it until the link is up. Then both send on that of the lower id, so that their data
+// carries TCP's acknowledgements (journal/network/request-path.md). It handles the outbound
+// connections.
 class PeerLinks final : public PeerChannel, public TransportHandler {
  public:
   // handle_change runs when a link comes up or goes down, never inside get_peer.
@@ -43,6 +56,9 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
             ClusterClock& cluster_clock, std::uint64_t random_seed,
             std::function<void(NodeId)> handle_change,
             std::function<void(NodeId, ShardId)> resume_link);
+
+  // Gets the frames that peers send on the outbound connections.
+  void set_frame_handler(PeerFrameHandler& handler) { frame_handler_ = &handler; }
 
   // Keeps the link to node open for a while.
   const PeerState& get_peer(NodeId node) override;
@@ -103,6 +119,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   void handle_open(ConnectionId connection) override {
     transport_.disable_send_timeout(connection);
   }
+  void preview_frames(std::string_view frames) override;
   void handle_frame(ConnectionId connection, std::string_view payload) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 
@@ -115,7 +132,9 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     Link& operator=(const Link&) = delete;
 
     PeerState state{.window = &window, .stream = &stream};
+    ConnectionId outbound = ConnectionId::None;
     ConnectionId inbound = ConnectionId::None;
+    BootId outbound_boot_id = BootId::None;  // Of the process that sends on outbound, if one does.
     bool is_heard_by_peer = false;
     bool has_clock_quorum = false;
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
@@ -151,6 +170,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   Link& get_link(NodeId node);
   void connect_link(NodeId node, Link& link);
   void close_outbound(Link& link);
+  void forget_outbound(Link& link);
+  void choose_connection(NodeId node, Link& link);
   void send_heartbeat(NodeId node, Link& link, bool requests_reply = false);
   void measure_round_trip(Link& link, const Heartbeat& heartbeat);
   void set_fitness(NodeId node, PeerState& state, Fitness fitness);
@@ -159,9 +180,10 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   void update_liveness(NodeId node, Link& link);
   void run_window_timers();
   void run_turns(NodeId node, Link& link);
-  void report_error(ConnectionId connection, std::string_view message);
+  void report_error(NodeId node, Link& link, std::string_view message);
   [[nodiscard]] bool is_link_congested(const Link& link) const;
   [[nodiscard]] bool has_recent_heartbeat(const Link& link) const;
+  [[nodiscard]] static bool is_outbound_input_current(const Link& link);
   [[nodiscard]] bool is_recent(Instant time) const;
 
   const NodeId node_id_;
@@ -175,7 +197,9 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   const std::uint64_t stream_bits_;
   const std::function<void(NodeId)> handle_change_;
   const std::function<void(NodeId, ShardId)> resume_link_;
+  PeerFrameHandler* frame_handler_ = nullptr;
   std::map<NodeId, Link> links_;
+  absl::flat_hash_map<ConnectionId, NodeId> nodes_by_outbound_;
   LeaderBackoff leader_backoff_{settings_};
   Duration disk_delay_{};
   Duration loop_delay_{};

@@ -1,5 +1,7 @@
 // Bounds on the messages of an idle cluster, of a new client and of those that wait.
 
+#include <set>
+
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -46,6 +48,44 @@ TEST_F(MessageCountTest, ActiveNodeSendsTheHeartbeatsOfAnIdleOneToPeersOfNoShard
 
   EXPECT_NEAR(*follower_count, 250, 10);
   EXPECT_NEAR(*spare_count, 100, 10);
+}
+
+// On a connection with data in one direction, TCP answers each packet with an acknowledgement.
+TEST_F(MessageCountTest, BothDirectionsOfALinkUseOneConnection) {
+  start_cluster();
+  run_for(1s);
+  const auto connections = std::make_shared<std::set<std::uint64_t>>();
+  count_messages<Heartbeat>([connections](const Envelope& envelope, const auto&) {
+    // The two ends of a connection have consecutive ids.
+    return connections->insert((to_integer(envelope.connection) + 1) / 2).second;
+  });
+  run_for(1s);
+
+  EXPECT_EQ(connections->size(), 10);
+}
+
+TEST_F(MessageCountTest, NodeIgnoresAnotherBootThatSendsOnItsOutboundConnection) {
+  start_cluster();
+  SimulatedNode& receiver = cluster_->get_nodes().front();
+  SimulatedNode& sender = cluster_->get_nodes().back();
+  sender.stop_process(Failure::ProcessCrash);
+  run_for(1s);
+  const auto rewritten_count = std::make_shared<int>(0);
+  rewrite_messages<Heartbeat>([=, &sender](Heartbeat& heartbeat) {
+    if (!sender.is_running() || heartbeat.boot_id != sender.get_node().get_boot_id()) {
+      return false;
+    }
+    heartbeat.boot_id = BootId{2};
+    heartbeat.is_stopping = true;
+    return ++*rewritten_count > 0;
+  });
+  sender.start_process();
+  for (int step = 0; step < 100; ++step) {
+    run_for(10ms);
+    ASSERT_FALSE(receiver.get_node().get_peer(sender.get_id()).is_stopping);
+  }
+
+  EXPECT_GT(*rewritten_count, 4);
 }
 
 TEST_F(MessageCountTest, NewClientLooksUpOneShardPerNode) {
