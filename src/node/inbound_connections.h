@@ -47,6 +47,9 @@ class InboundConnections final : public TransportHandler, public PeerFrameHandle
   void follow_cluster_version();
 
   void handle_open(ConnectionId connection) override;
+  void prefetch_connection(ConnectionId connection) override {
+    connections_.prefetch_value(connection);
+  }
   void preview_frames(std::string_view frames) override { worker_.prefetch_peer_frames(frames); }
   void finish_client_frames() override { worker_.run_request_batch(); }
   void handle_frame(ConnectionId connection, std::string_view payload) override;
