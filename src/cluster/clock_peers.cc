@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
 #include <set>
 #include <string>
 
@@ -77,11 +78,13 @@ ClockPeers choose_clock_peers(const ClusterMap& map, NodeId node_id) {
                    .has_one_machine = !has_several_hosts};
   const NodeId own_clock = peers.clock_by_node.try_emplace(node_id, node_id).first->second;
   const auto get_clock = [&](const MapNode* node) { return peers.clock_by_node.at(node->id); };
-  // Nodes with neighboring ids are likely to fail together.
+  // Nodes with neighboring ids are likely to fail together. Both nodes of a pair give it the same
+  // hash, so most choices are mutual, and share a link.
   std::vector<std::pair<std::uint64_t, const MapNode*>> order;
   order.reserve(nodes.size());
   for (const MapNode* node : nodes) {
-    order.emplace_back(hash_bytes(encode_to_string(node_id, node->id)), node);
+    const auto [low_id, high_id] = std::minmax(node_id, node->id);
+    order.emplace_back(hash_bytes(encode_to_string(low_id, high_id)), node);
   }
   absl::c_sort(order);  // The nodes of the map are in the order of their ids.
   std::map<std::string, std::size_t> count_by_zone;

@@ -18,6 +18,18 @@ TEST(ClockPeersTest, CountsEachMachineOfSmallClusterOnce) {
   }
 }
 
+TEST(ClockPeersTest, MostChoicesAreMutual) {
+  const ClusterMap map = make_initial_map(make_config({.host_count = 200, .shard_count = 400}));
+  std::set<std::pair<NodeId, NodeId>> links;
+  for (const MapNode& node : map.nodes) {
+    for (const NodeId peer : choose_clock_peers(map, node.id).linked_nodes) {
+      links.insert(std::minmax(node.id, peer));
+    }
+  }
+  // Each node chooses 14 peers. Independent choices would give it 23 links.
+  EXPECT_LT(2 * links.size() / map.nodes.size(), 19);
+}
+
 TEST(ClockPeersTest, LeavesMajorityOutsideAnyZoneIfIdsAreSortedByZone) {
   for (const std::size_t zone_count : {3, 5}) {
     for (const std::uint32_t shard_count : {1, 16, 400}) {
