@@ -95,5 +95,19 @@ TEST(ClientTableTest, MatchesReferenceModel) {
   EXPECT_EQ(table.find_request({{41, 7}, 1}).state, RequestState::New);
 }
 
+TEST(ClientTableTest, EncodesClientsByIdWhateverTheirCreationTimes) {
+  std::mt19937_64 random(1);
+  std::map<ClientId, ReferenceClient> clients;
+  ClientTable table;
+  for (LogIndex index = 1; index < 300; ++index) {
+    ByteBuffer output;
+    table.encode_clients(output);
+    ASSERT_EQ(output.get_view(), encode_reference(clients)) << "index=" << index;
+    const ClientId id{index == 2 ? UINT64_MAX : random() >> random() % 64 & ~3ULL, random()};
+    clients[id] = {1, index, {{1, {1, index}}}};
+    table.add_completion({EntryKind::CausalWrite, {id, 1}, 1}, index, [](auto&, auto) {});
+  }
+}
+
 }  // namespace
 }  // namespace tandemkv

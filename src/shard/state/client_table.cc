@@ -1,7 +1,10 @@
 #include "shard/state/client_table.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
+#include <numeric>
+#include <ranges>
 #include <span>
 
 namespace tandemkv {
@@ -13,6 +16,41 @@ constexpr std::size_t list_overhead_bytes = 128;
 
 std::size_t get_completion_bytes(const Completion& completion) {
   return sizeof(Completion) + completion.result.size();
+}
+
+struct EncodedClient {
+  ClientId id;
+  std::size_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Distributes the clients over equal ranges of their creation times, and sorts each range. That
+// avoids most of the mispredicted branches of one sort.
+std::vector<EncodedClient> sort_by_id(const std::vector<EncodedClient>& clients) {
+  if (clients.empty()) {
+    return {};
+  }
+  const auto get_time = [](const EncodedClient& client) { return client.id.creation_time_us; };
+  const auto [min_time, max_time] = std::ranges::minmax(clients | std::views::transform(get_time));
+  const auto shift = std::bit_width((max_time - min_time) / (clients.size() + 1));
+  const auto get_range = [shift, min_time = min_time](std::uint64_t time) {
+    return (time - min_time) >> shift;
+  };
+  std::vector<std::size_t> range_ends(get_range(max_time) + 1);
+  for (const EncodedClient& client : clients) {
+    ++range_ends[get_range(get_time(client))];
+  }
+  std::exclusive_scan(range_ends.begin(), range_ends.end(), range_ends.begin(), std::size_t{0});
+  std::vector<EncodedClient> sorted(clients.size());
+  for (const EncodedClient& client : clients) {
+    sorted[range_ends[get_range(get_time(client))]++] = client;
+  }
+  std::size_t start = 0;
+  for (const std::size_t end : range_ends) {
+    std::ranges::sort(std::span(sorted).subspan(start, end - start), {}, &EncodedClient::id);
+    start = end;
+  }
+  return sorted;
 }
 
 auto match_client(const ClientId& id) {
@@ -250,19 +288,20 @@ std::optional<std::size_t> ClientTable::count_completions(const ClientId& id,
   return count;
 }
 
+// A checkpoint runs this in one step. So the slots are read in their own order, which misses no
+// cache, and the encodings are sorted afterwards (journal/network/request-path.md).
 void ClientTable::encode_clients(ByteBuffer& output) const {
-  std::vector<std::pair<ClientId, const Client*>> clients;
-  clients.reserve(clients_.get_size());
-  for (const Client& client : clients_.get_slots()) {
-    if (client.is_used()) {
-      clients.emplace_back(client.id, &client);
-    }
-  }
-  std::ranges::sort(clients);
+  std::vector<EncodedClient> encodings;
+  encodings.reserve(clients_.get_size());
+  ByteBuffer bytes;
+  bytes.reserve_tail(clients_.get_size() * sizeof(Client));
   std::vector<Completion> completions;
-  for (const auto& [id, client] : clients) {
+  for (const Client& client : clients_.get_slots()) {
+    if (!client.is_used()) {
+      continue;
+    }
     completions.clear();
-    client->visit_packed([&](std::uint64_t sequence, PackedHeader header, std::string_view result) {
+    client.visit_packed([&](std::uint64_t sequence, PackedHeader header, std::string_view result) {
       completions.push_back(unpack_completion(sequence, header, result));
     });
     std::ranges::sort(completions, {}, &Completion::sequence);
@@ -272,8 +311,8 @@ void ClientTable::encode_clients(ByteBuffer& output) const {
       std::ranges::inplace_merge(completions, completions.begin() + old_count, {},
                                  &Completion::sequence);
     };
-    if (client->has_list) {
-      const CompletionList& list = lists_.at(id);
+    if (client.has_list) {
+      const CompletionList& list = lists_.at(client.id);
       std::vector<Completion> late_completions;
       late_completions.reserve(list.late_completions.size());
       for (const auto& [sequence, completion] : list.late_completions) {
@@ -282,7 +321,13 @@ void ClientTable::encode_clients(ByteBuffer& output) const {
       merge_completions(late_completions);
       merge_completions(std::span(list.completions).subspan(list.first_live));
     }
-    encode_fields(output, id, client->watermark, client->last_index, completions);
+    const std::size_t offset = bytes.get_size();
+    encode_fields(bytes, client.id, client.watermark, client.last_index, completions);
+    encodings.push_back({client.id, offset, bytes.get_size() - offset});
+  }
+  output.reserve_tail(bytes.get_size());
+  for (const EncodedClient& encoding : sort_by_id(encodings)) {
+    output.append_bytes(bytes.get_view().substr(encoding.offset, encoding.size));
   }
 }
 
