@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "net/socket.h"
 
 namespace tandemkv {
@@ -231,6 +232,18 @@ void TcpStreams::set_input_paused(ConnectionId id, bool is_paused) {
   }
   connection->has_deferred_input = !connection->input.is_empty();
   connections_.mark_dirty(*connection);
+}
+
+void TcpStreams::prefetch_descriptor(int descriptor, int depth) {
+  const TcpConnection& connection = connections_.get_by_descriptor(descriptor);
+  if (depth == 0) {
+    prefetch_object(&connection);
+  } else if (connection.serves_client() && connection.phase == Phase::Open &&
+             connection.handler != nullptr) {
+    prefetch_object(connection.account.get());
+    prefetch_line(&connections_.get_slots()[get_slot_index(connection.id)]);
+    connection.handler->prefetch_connection(connection.id);
+  }
 }
 
 void TcpStreams::handle_events(int descriptor, std::uint32_t events) {

@@ -103,6 +103,7 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
 
  private:
   void handle_events(int descriptor, std::uint32_t events) override;
+  void prefetch_descriptor(int descriptor, int depth) override;
   [[nodiscard]] Instant get_deadline() const override;
   void run_deferred_work() override;
   void flush_output() override;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/prefetch.h"
 #include "runtime/file_operations.h"
 
 namespace tandemkv {
@@ -214,15 +215,34 @@ int EventLoop::collect_events(std::optional<Duration> timeout) {
   return static_cast<int>(new_end - events.begin());
 }
 
+EventLoop::DescriptorHandler* EventLoop::find_handler(const epoll_event& event) const {
+  const Subscription& subscription = subscriptions_[static_cast<int>(event.data.u64)];
+  return subscription.generation == event.data.u64 >> 32 ? subscription.handler : nullptr;
+}
+
+// With thousands of connections, the state of each is outside the CPU cache. This overlaps the
+// misses of all events (journal/network/request-path.md).
+void EventLoop::prefetch_events() {
+  for (const epoll_event& event : unhandled_events_) {
+    prefetch_line(&subscriptions_[static_cast<int>(event.data.u64)]);
+  }
+  for (int depth = 0; depth <= DescriptorHandler::max_prefetch_depth; ++depth) {
+    for (const epoll_event& event : unhandled_events_) {
+      if (DescriptorHandler* const handler = find_handler(event)) {
+        handler->prefetch_descriptor(static_cast<int>(event.data.u64), depth);
+      }
+    }
+  }
+}
+
 void EventLoop::dispatch_events() {
+  prefetch_events();
   const Instant deadline = time_ + max_dispatch_duration;
   while (!unhandled_events_.empty()) {
     const epoll_event event = unhandled_events_.front();
     unhandled_events_ = unhandled_events_.subspan(1);
-    const int descriptor = static_cast<int>(event.data.u64);
-    const Subscription subscription = subscriptions_[descriptor];
-    if (subscription.handler != nullptr && subscription.generation == event.data.u64 >> 32) {
-      subscription.handler->handle_events(descriptor, event.events);
+    if (DescriptorHandler* const handler = find_handler(event)) {
+      handler->handle_events(static_cast<int>(event.data.u64), event.events);
     }
     if (!unhandled_events_.empty() && read_monotonic_time() >= deadline) {
       return;

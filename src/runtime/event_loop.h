@@ -30,6 +30,9 @@ class EventLoop final : public Clock {
    public:
     virtual ~DescriptorHandler() = default;
     virtual void handle_events(int descriptor, std::uint32_t events) = 0;
+    // Prefetches the state of descriptor that is depth pointers away, after that of lower depths.
+    static constexpr int max_prefetch_depth = 1;
+    virtual void prefetch_descriptor(int /*descriptor*/, int /*depth*/) {}
   };
   // The per-iteration steps of an I/O layer.
   class IoHook {
@@ -108,6 +111,9 @@ class EventLoop final : public Clock {
   int sleep_until(Instant deadline, Instant now);
   // Without timeout, it waits for an event.
   int collect_events(std::optional<Duration> timeout);
+  // Returns null if the descriptor of event has no handler, or has been closed since.
+  [[nodiscard]] DescriptorHandler* find_handler(const epoll_event& event) const;
+  void prefetch_events();
   void dispatch_events();
   Instant read_monotonic_time() const;
   void run_tasks();
