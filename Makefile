@@ -7,11 +7,17 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 # A reproduction loads a whole cluster, so each gets five cores. The tests' ports suffice for six.
 REPRODUCTION_JOBS ?= $(shell echo $$(( $(JOBS) < 30 ? ($(JOBS) + 4) / 5 : 6 )))
 
-.PHONY: programs all previous-release test faults reproductions known-issues demo clients package clean configure
+.PHONY: programs optimized all previous-release test faults reproductions known-issues demo clients package clean configure
 .NOTPARALLEL:
 
 programs: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target programs
+
+# Replaces the program `tandemkv` by one that takes 12% less user time. It is not the default, since
+# it compiles twice more and runs a local cluster. Use it for production
+# (journal/network/request-path.md).
+optimized: programs
+	JOBS=$(JOBS) scripts/build-optimized $(BUILD_DIRECTORY)/optimized $(BUILD_DIRECTORY)/bin
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
