@@ -23,7 +23,7 @@ The four were not timed one by one, since each is below the noise of these runs:
 - `operator new` prefetches the next free block. mimalloc's free lists run through memory that was freed long ago.
 
 Profile-guided optimization repeats, but gains 5% of the user time and 3% of a node's. It would need a training run of a whole cluster in
-every build, so it is not used.
+every build, so it is not the default ([request-path](request-path.md#the-build)).
 
 ## Options for 0.3.0
 

@@ -49,6 +49,7 @@ The explanations of the two gains, fewer reprogrammed hardware timers and fewer 
 
 **One connection per pair of nodes** lets data carry the links' ACKs. It was built in e3dbc0c and removed in d6dae24. With both builds running at once, the loops took 0.996 and 0.977 of their time
 in the small shape, and 0.95 in one run of the dense shape at 20,000/s. That does not pay for a second handshake beside that of 0.2.0, nor for new ways in which a link can fail.
+Once packets were known to limit real machines, [a simpler form](request-path.md#packets-between-nodes) was built.
 
 ## The gateway's gap
 
