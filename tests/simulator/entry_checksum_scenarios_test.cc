@@ -232,8 +232,12 @@ TEST_F(EntryChecksumScenario, SubscriptionResumesWithGapAfterChangedEntry) {
       get_key(), [&](const Notification& notification) { kinds.push_back(notification.kind); },
       /*is_recorded=*/false);
   wait_until("the client is subscribed", [&] { return !kinds.empty(); });
-  const FilterId filter = filter_messages<ChangeNotice>(
-      FilterAction::Drop, [](const Envelope&, const ChangeNotice&) { return true; });
+  // A connection loses a suffix. The reply to a renewal would confirm the notice before it.
+  const FilterId filter = get_network().add_filter([&](const Envelope& envelope) {
+    return envelope.source == &leader_->get_host() && envelope.destination == &session.get_host()
+               ? FilterAction::Drop
+               : FilterAction::Deliver;
+  });
   write_value("owner", "player:2");
   change_value(leader_, get_last_index(leader_));
   get_network().remove_filter(filter);
