@@ -79,7 +79,7 @@ in a failover, or followers outside the majority that get fewer batches, which h
 ## The build
 
 A profile of the dense shape with link-time optimization gave **0.88 of the user time and 0.96 of the loop time**, more than the 5% of [the first trial](lean-leader.md): a request that
-runs alone presumably finds the instruction cache cold. `make optimized` builds that. A committed profile was rejected, since GCC's names a compiler version and the exact control flow of each function.
+runs alone presumably finds the instruction cache cold. `make optimized` builds that with a lighter training, and had 0.88 and 0.98 after the changes above. A committed profile was rejected, since GCC's names a compiler version and the exact control flow of each function.
 
 ## Long iterations
 
