@@ -39,7 +39,7 @@ void TimeAnchor::stamp_request(ClientRequest& request) const {
 void TimeAnchor::handle_dependent_reply(const ClientReply& reply, Instant send_time) {
   last_use_time_ = context_.get_time();
   last_used_shard_ = reply.shard;
-  set_anchor(reply.anchor_ms, send_time);
+  set_anchor(reply, send_time);
   if (!renewal_timer_.is_linked()) {
     context_.timers.schedule_at(renewal_timer_, last_use_time_ + anchor_renewal_age);
   }
@@ -48,14 +48,18 @@ void TimeAnchor::handle_dependent_reply(const ClientReply& reply, Instant send_t
 void TimeAnchor::handle_time_answer(const ClientReply& reply) {
   if (reply.tag == renewal_tag_) {
     COVER_BRANCH("X9_anchor_renewed");
-    set_anchor(reply.anchor_ms, renewal_time_);
+    set_anchor(reply, renewal_time_);
   }
 }
 
-void TimeAnchor::set_anchor(std::int64_t anchor_ms, Instant send_time) {
-  if (anchor_ms > 0) {
+// A leader whose clock was behind at the arrival, and caught up during the wait, cannot tell that
+// from a long wait. Its anchor is too early, and would hide the leader's next suspension (X9).
+void TimeAnchor::set_anchor(const ClientReply& reply, Instant send_time) {
+  const auto elapsed_time =
+      std::chrono::ceil<std::chrono::milliseconds>(context_.get_time() - send_time);
+  if (reply.anchor_ms > 0 && reply.anchor_age_ms <= elapsed_time.count()) {
     anchor_time_ = send_time;
-    offset_ = std::chrono::milliseconds(anchor_ms) - send_time.time_since_epoch();
+    offset_ = std::chrono::milliseconds(reply.anchor_ms) - send_time.time_since_epoch();
   }
 }
 

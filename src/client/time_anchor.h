@@ -23,7 +23,7 @@ class TimeAnchor {
   void handle_time_answer(const ClientReply& reply);
 
  private:
-  void set_anchor(std::int64_t anchor_ms, Instant send_time);
+  void set_anchor(const ClientReply& reply, Instant send_time);
   void renew_anchor();
 
   ClientContext& context_;

@@ -403,7 +403,7 @@ enum class ReplyKind : std::uint8_t {
   Fenced = 18,
   // T12: a leading prepare is the next to get its lock, or has it. Another reply follows.
   Dequeued = 19,
-  // X9: to ReadTime. It has only anchor_ms.
+  // X9: to ReadTime. It has only an anchor.
   TimeAnswer = 20,
 };
 
@@ -438,6 +438,7 @@ struct ClientReply {
   bool depends_on_time = false;
   // X9: a confirmed upper bound of the cluster time at the request's arrival, or 0.
   std::int64_t anchor_ms = 0;
+  std::int64_t anchor_age_ms = 0;  // The leader's upper bound at its reply, less anchor_ms.
 
   // T10: the answer to a participant's Cancel during a deferral.
   [[nodiscard]] bool is_deferred_cancellation() const {
@@ -455,9 +456,10 @@ struct ClientReply {
     if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Committed) {
       visit.visit_added(self.unused_level);
     } else if (self.kind == ReplyKind::Executed) {
-      visit.visit_added_if(self.depends_on_time, self.depends_on_time, self.anchor_ms);
+      visit.visit_added_if(self.depends_on_time, self.depends_on_time, self.anchor_ms,
+                           self.anchor_age_ms);
     } else if (self.kind == ReplyKind::TimeAnswer) {
-      visit(self.anchor_ms);
+      visit(self.anchor_ms, self.anchor_age_ms);
     }
   }
 };

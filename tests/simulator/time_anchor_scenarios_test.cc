@@ -38,6 +38,14 @@ class TimeAnchorScenario : public ExpiryScenario {
     EXPECT_GE(*bound_ms, true_time_ms - 2);
   }
 
+  // The client then cannot tell that an anchor is too early.
+  void delay_time_answer(const TestSession& session) {
+    session.client->get_process().set_paused(true);
+    run_for(300ms);
+    session.client->get_process().set_paused(false);
+    run_for(1ms);
+  }
+
   void wait_for_renewal_request() {
     const auto count = count_requests(RequestKind::ReadTime);
     wait_until("the client renews its anchor", [&] { return *count > 0; });
@@ -139,7 +147,7 @@ TEST_F(TimeAnchorScenario, GetsNoEarlyAnchorFromSuspendedLeader) {
   run_for(45ms);
   ASSERT_EQ(*renewal_count, 1);
   get_network().remove_filter(filter);
-  run_for(200ms);
+  delay_time_answer(session);
   expect_upper_bound(session);
 }
 
@@ -153,8 +161,27 @@ TEST_F(TimeAnchorScenario, GetsNoEarlyAnchorFromLeaderWhoseClockRunsFast) {
   run_for(100ms);
   wait_for_leader().get_process().set_clock_rate(100);
   get_network().remove_filter(filter);
-  run_for(200ms);
+  delay_time_answer(session);
   expect_upper_bound(session);
+}
+
+// Only the leader's machine has a fault. A hypervisor may advance the clocks after a suspension.
+TEST_F(TimeAnchorScenario, HidesExpiredRecordAtLeaderThatCaughtUpAndIsSuspendedAgain) {
+  const TestSession session = open_anchored_session();
+  run_for(1740ms);
+  SimulatedNode& leader = wait_for_leader();
+  const FilterId filter = drop_heartbeats(leader);
+  suspend_machines({&leader.get_process()}, 250ms);
+  wait_for_renewal_request();
+  run_for(2ms);
+  leader.get_process().set_clock_rate(25'100);
+  run_for(1ms);
+  leader.get_process().set_clock_rate(100);
+  get_network().remove_filter(filter);
+  write_offer(250ms);
+  run_for(100ms);
+  ASSERT_EQ(&wait_for_leader(), &leader);
+  EXPECT_EQ(execute_after_suspension(session, make_read()).results.at(0).value, std::nullopt);
 }
 
 TEST_F(TimeAnchorScenario, CountsRenewedAnchorFromItsRequest) {

@@ -156,7 +156,7 @@ bool RequestGate::confirm_time(Attempt& attempt) {
   if (attempt.waiter != nullptr &&
       cluster_clock.is_time_confirmed(attempt.time.latest_ms,
                                       attempt.waiter->arrival_stamp.sequence)) {
-    attempt.anchor_ms = cluster_clock.make_anchor(attempt.time, attempt.waiter->arrival_stamp);
+    attempt.anchor = cluster_clock.make_anchor(attempt.time, attempt.waiter->arrival_stamp);
     return true;
   }
   if (attempt.may_use_time_bound && cluster_clock.is_confirmed_by_client(

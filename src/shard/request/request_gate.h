@@ -22,7 +22,7 @@ struct Attempt {
   bool depends_on_time = false;  // It uses a time to live, or one of its records has a deadline.
   // X9: these two are set by RequestGate::confirm_time, for the fields of ClientReply.
   bool may_use_time_bound = false;
-  std::int64_t anchor_ms = 0;
+  Anchor anchor;
   RequestCost charged_cost = waiter != nullptr ? waiter->charged_cost : RequestCost();
 
   [[nodiscard]] ReplyAddress get_address() const { return {connection, request.tag}; }

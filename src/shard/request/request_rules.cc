@@ -24,7 +24,8 @@ ClientReply make_reply(ReplyKind kind, const Attempt& attempt, const Evaluation&
           .outcome = evaluation.outcome,
           .result = evaluation.result,
           .depends_on_time = attempt.may_use_time_bound,
-          .anchor_ms = attempt.anchor_ms};
+          .anchor_ms = attempt.anchor.time_ms,
+          .anchor_age_ms = attempt.anchor.age_ms};
 }
 
 // Returns Demand::entry_bytes. The entry of a read-only part has no large result (T5).

@@ -10,7 +10,7 @@ constexpr std::size_t max_anchor_request_count = 2048;
 
 void AnchorRequests::add_request(ReplyAddress address) {
   if (requests_.size() == max_anchor_request_count) {
-    answer_oldest_request(0);
+    answer_oldest_request({});
   }
   requests_.push_back({address, cluster_clock_.stamp_arrival()});
 }
@@ -33,9 +33,10 @@ void AnchorRequests::interrupt_requests() {
   }
 }
 
-void AnchorRequests::answer_oldest_request(std::int64_t anchor_ms) {
-  replies_.send_reply(requests_.front().address,
-                      {.kind = ReplyKind::TimeAnswer, .anchor_ms = anchor_ms});
+void AnchorRequests::answer_oldest_request(Anchor anchor) {
+  replies_.send_reply(
+      requests_.front().address,
+      {.kind = ReplyKind::TimeAnswer, .anchor_ms = anchor.time_ms, .anchor_age_ms = anchor.age_ms});
   requests_.pop_front();
 }
 

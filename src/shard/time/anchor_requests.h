@@ -24,8 +24,8 @@ class AnchorRequests {
     ArrivalStamp stamp;
   };
 
-  // anchor_ms is 0 if the time is not confirmed.
-  void answer_oldest_request(std::int64_t anchor_ms);
+  // anchor.time_ms is 0 if the time is not confirmed.
+  void answer_oldest_request(Anchor anchor);
 
   ClusterClock& cluster_clock_;
   ReplyQueue& replies_;

@@ -269,11 +269,14 @@ std::vector<NodeId> ClusterClock::begin_round() {
 
 // The bound at the arrival is right if the monotonic clock runs fast, and the present one less the
 // wait if that clock stood still. 1 ms undoes the rounding of the bounds.
-std::int64_t ClusterClock::make_anchor(const TimeBounds& time, const ArrivalStamp& arrival) const {
+Anchor ClusterClock::make_anchor(const TimeBounds& time, const ArrivalStamp& arrival) const {
+  if (!time.is_precise) {
+    return {};
+  }
   const std::int64_t wait_ms = to_milliseconds(clock_.get_time() - arrival.time);
-  return time.is_precise
-             ? std::max(std::min(arrival.latest_ms, time.latest_ms), time.latest_ms - wait_ms) + 1
-             : 0;
+  const std::int64_t anchor_ms =
+      std::max(std::min(arrival.latest_ms, time.latest_ms), time.latest_ms - wait_ms) + 1;
+  return {anchor_ms, time.latest_ms - anchor_ms};
 }
 
 bool ClusterClock::is_confirmed_by_client(const TimeBounds& time, std::int64_t time_bound_ms,

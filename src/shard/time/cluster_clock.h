@@ -28,6 +28,12 @@ struct ArrivalStamp {
   std::int64_t latest_ms = 0;
 };
 
+// X9. See ClientReply::anchor_ms.
+struct Anchor {
+  std::int64_t time_ms = 0;
+  std::int64_t age_ms = 0;
+};
+
 // The clocks of a peer in one heartbeat.
 struct ClockSample {
   Duration wall_time{};
@@ -116,7 +122,7 @@ class ClusterClock {
   }
   // X9: returns an upper bound of the cluster time at the arrival, or 0 unless time is precise.
   // Precondition: time is the present bounds, and is confirmed for arrival if it is precise.
-  [[nodiscard]] std::int64_t make_anchor(const TimeBounds& time, const ArrivalStamp& arrival) const;
+  [[nodiscard]] Anchor make_anchor(const TimeBounds& time, const ArrivalStamp& arrival) const;
   // X9: true if a client's bound of the submission time, or 0, confirms time in place of a quorum.
   [[nodiscard]] bool is_confirmed_by_client(const TimeBounds& time, std::int64_t time_bound_ms,
                                             MachineId client_machine) const;
