@@ -58,6 +58,9 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
   if (random_.draw_boolean(0.25)) {
     additions_.emplace(cluster, clients_, period / 15, request_timeout_);
   }
+  if (random_.draw_boolean(0.25)) {
+    payments_.emplace(cluster, clients_, period / 20);
+  }
 }
 
 void Workload::start_burst() {
@@ -66,6 +69,9 @@ void Workload::start_burst() {
   }
   if (orders_) {
     orders_->start_order();
+  }
+  if (payments_) {
+    payments_->start_attempt();
   }
   if (scans_) {
     scans_->start_step();
@@ -117,6 +123,9 @@ void Workload::check_liveness(Duration timeout) {
   }
   if (subscriptions_) {
     subscriptions_->stop_traffic();
+  }
+  if (payments_) {
+    payments_->check_payments(timeout);
   }
   if (orders_) {
     orders_->check_orders(timeout);

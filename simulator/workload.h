@@ -10,6 +10,7 @@
 #include "simulator/collection_workload.h"
 #include "simulator/fence_workload.h"
 #include "simulator/idempotency_workload.h"
+#include "simulator/key_expiry_workload.h"
 #include "simulator/request_generator.h"
 #include "simulator/rollback_workload.h"
 #include "simulator/scan_workload.h"
@@ -72,6 +73,7 @@ class Workload {
   std::vector<SimulatedClient*> clients_;
   std::deque<Player> players_;
   std::optional<IdempotencyWorkload> orders_;
+  std::optional<KeyExpiryWorkload> payments_;
   std::optional<CollectionWorkload> collections_;
   std::optional<ScanWorkload> scans_;
   std::optional<RollbackWorkload> rollbacks_;

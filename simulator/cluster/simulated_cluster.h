@@ -102,6 +102,8 @@ class SimulatedCluster {
   // The number of further nodes whose clocks may be wrong with deadlines still holding (X2).
   // Negative if too many have been.
   [[nodiscard]] std::ptrdiff_t get_clock_fault_budget() const;
+  // Returns nothing if that budget is negative.
+  [[nodiscard]] std::optional<checker::Timestamp> get_max_expiry_error() const;
   [[nodiscard]] const checker::History& get_history() const { return recorder_.get_history(); }
   checker::HistoryRecorder& get_recorder() { return recorder_; }
   // Keeps the first violation only.
@@ -117,7 +119,6 @@ class SimulatedCluster {
   // Returns a violation, or "".
   std::string find_unlisted_voter(const SimulatedNode& node);
   void record_majority_loss();
-  [[nodiscard]] std::optional<checker::Timestamp> get_max_expiry_error() const;
   // Returns what keeps the shard from being converged, or "".
   std::string find_divergence(ShardId shard);
   std::string compare_state_hashes(ShardId shard);

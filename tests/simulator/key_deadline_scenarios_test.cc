@@ -61,6 +61,17 @@ TEST_F(KeyDeadlineScenario, ExpiresKeyWithin200MillisecondsOfItsTimeToLive) {
   }
 }
 
+// The clock quorum then needs links that only compare clocks, whose heartbeats are slower.
+TEST_F(KeyDeadlineScenario, ExpiresKeyWithin220MillisecondsOfItsTimeToLiveOn15Nodes) {
+  options_.extra_founder_count = 10;
+  start_cluster();
+  const TestSession session = open_unrecorded_session();
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_FALSE(execute_request(session, make_payment(1s)).is_repeat) << "index=" << index;
+    run_for(1200ms + index * 1ms);
+  }
+}
+
 TEST_F(KeyDeadlineScenario, AssignsDeadlinesToAllKeysOfStoredFailure) {
   options_.shard_count = 2;
   start_cluster();
