@@ -10,6 +10,7 @@
 #include "backup/cluster_snapshot.h"
 #include "backup/record_loader.h"
 #include "common/config_file.h"
+#include "common/keys.h"
 #include "tests/backup/delaying_proxy.h"
 #include "tests/support/command_matchers.h"
 #include "tests/support/test_cluster.h"
@@ -142,6 +143,76 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
                 succeeds_with("Restored"));
     audit_cluster(target, backup.trade_count, backup.write_count);
   }
+}
+
+void remove_decisions(std::string& bytes) {
+  std::string kept_bytes;
+  std::string_view frames = bytes;
+  while (const std::optional<std::string_view> payload = take_frame(frames)) {
+    if (ClientRequest request; get_frame_type<MessageType>(*payload) != request.type ||
+                               !decode_frame(*payload, request) ||
+                               (request.kind != RequestKind::CommitTransaction &&
+                                request.kind != RequestKind::AbortTransaction)) {
+      kept_bytes.append(payload->data() - frame_header_bytes, frame_header_bytes + payload->size());
+    }
+  }
+  bytes = kept_bytes.append(frames);
+}
+
+TEST(BackupTest, AddsAmountsOfPreparedAdditionsWhoseTransactionsHaveCommitted) {
+  const TestCluster source(
+      {.node_count = 1, .shard_count = 2, .adjust_config = [](ClusterConfig& config) {
+         config.settings.lock_timeout = 60s;
+       }});
+  ClusterConfig config = source.get_config();
+  const DelayingProxy proxy(config.nodes.front().address, 0ms, remove_decisions);
+  config.nodes.front().address = proxy.get_address();
+  const std::string config_path = source.get_directory() / "proxy.toml";
+  ASSERT_TRUE(write_config(config_path, config).is_ok());
+  const ShardId bank_shard = get_key_shard("bank", 2);
+  std::string payer = "payer";
+  while (get_key_shard(payer, 2) == bank_shard) {
+    payer += '0';
+  }
+  Client client = std::move(*Client::open_cluster(config_path, {.default_timeout = 20s}));
+  Session session = client.open_session();
+  const auto make_payment = [&](std::string_view field, std::int64_t amount) {
+    return Request().add_to_field(payer, "coins", -amount).add_to_field("bank", field, amount);
+  };
+  execute_request(session, Request().set_integer("bank", "coins", 100));
+  execute_request(session, make_payment("coins", 1));
+  execute_request(session, make_payment("coins", 20).set_decider(payer));
+  execute_request(session, make_payment("bonds", 300).set_idempotency_key("{bank}:order"));
+  ASSERT_EQ(session
+                .execute_request(Request()
+                                     .require_exists(payer, "absent")
+                                     .add_operations(make_payment("coins", 4000))
+                                     .set_decider(payer))
+                .status.code,
+            ErrorCode::ConditionFailed);
+  execute_request(session, Request().add_to_field("bank", "coins", 50000));
+
+  const std::string path = source.get_directory() / "backup";
+  ASSERT_THAT(source.run_command({"backup", path}), succeeds_with("Saved 3 records"));
+
+  AdminClient admin(source.get_config(), {});
+  ClusterSnapshot snapshot(admin);
+  ASSERT_EQ(snapshot.mark_shards({bank_shard}).message, "");
+  ASSERT_EQ(snapshot.read_transactions(bank_shard)->prepared_parts.size(), 4);
+  const TestCluster target({.node_count = 1, .shard_count = 3});
+  ASSERT_THAT(target.run_command({"restore", path, "--source-cluster", config.name}),
+              succeeds_with("Restored"));
+  Client target_client = target.open_client();
+  Session target_session = target_client.open_session();
+  EXPECT_TRUE(
+      target_session.execute_request(make_payment("bonds", 300).set_idempotency_key("{bank}:order"))
+          .is_repeat);
+  const std::vector<OperationResult> results = execute_request(
+      target_session,
+      Request().get_field("bank", "coins").get_field("bank", "bonds").get_field(payer, "coins"));
+  EXPECT_EQ(results.at(0).value, "50121");
+  EXPECT_EQ(results.at(1).value, "300");
+  EXPECT_EQ(results.at(2).value, "-321");
 }
 
 TEST(BackupTest, RestoresEveryKindOfFieldWithOneNodeDown) {
