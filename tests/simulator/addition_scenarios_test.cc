@@ -43,6 +43,36 @@ class AdditionScenario : public ScenarioTest {
     return execute_request(observer_, make_get(consistency, "coins")).results.at(0).get_integer();
   }
 
+  struct ReplyDuringPayments {
+    Reply reply;
+    std::int64_t completed_count = 0;  // Of the payments, at the submission of the request.
+    std::int64_t payment_count = 0;
+  };
+
+  // Payments of 1, whose locks overlap, continue until request has its reply. All must succeed.
+  ReplyDuringPayments execute_during_payments(Request request) {
+    SimulatedClient* const client = open_session().client;
+    for (const SimulatedNode& node : cluster_->get_nodes()) {
+      get_network().delay_route(client->get_host(), node.get_host(), 10ms);
+    }
+    std::vector<PendingReply> payments;
+    PendingReply reply;
+    std::int64_t completed_count = 0;
+    for (; reply == nullptr || !reply->has_value(); run_for(1ms)) {
+      payments.push_back(
+          submit_request({client, client->open_unrecorded_session()}, make_payment(1)));
+      if (payments.size() == 100) {
+        completed_count =
+            std::ranges::count_if(payments, [](const auto& item) { return item->has_value(); });
+        reply = submit_request(observer_, request.set_timeout(200ms));
+      }
+    }
+    for (const PendingReply& payment : payments) {
+      EXPECT_EQ(wait_for_reply(payment).status.message, "");
+    }
+    return {**reply, completed_count, std::ssize(payments)};
+  }
+
   void start_cluster_with(std::string_view coins) {
     options_.shard_count = 2;
     options_.settings.lock_timeout = 5s;
@@ -226,29 +256,52 @@ TEST_F(AdditionScenario, ReplaysFastAdditionBesideUndecidedOne) {
 
 TEST_F(AdditionScenario, OverlappingAdditionsStarveNoRead) {
   start_cluster_with("0");
-  SimulatedClient* const client = open_session().client;
-  for (const SimulatedNode& node : cluster_->get_nodes()) {
-    get_network().delay_route(client->get_host(), node.get_host(), 10ms);
-  }
-  std::vector<PendingReply> payments;
-  PendingReply read;
-  std::int64_t completed_count = 0;
-  for (; read == nullptr || !read->has_value(); run_for(1ms)) {
-    payments.push_back(
-        submit_request({client, client->open_unrecorded_session()}, make_payment(1)));
-    if (payments.size() == 100) {
-      completed_count =
-          std::ranges::count_if(payments, [](const auto& reply) { return reply->has_value(); });
-      read = submit_request(observer_, make_get(Consistency::Strong, "coins").set_timeout(200ms));
-    }
+
+  const auto [reply, completed_count, payment_count] =
+      execute_during_payments(make_get(Consistency::Strong, "coins"));
+
+  ASSERT_EQ(reply.status.message, "");
+  EXPECT_GE(reply.results.at(0).get_integer(), completed_count);
+  EXPECT_EQ(read_coins(), payment_count);
+}
+
+TEST_F(AdditionScenario, OverlappingAdditionsStarveNoLargeRequestWithAdditions) {
+  start_cluster_with("0");
+  Request request;
+  for (std::size_t count = 0; count <= max_unpaced_operation_count; ++count) {
+    request.add_to_field(get_key(), "coins", 1);
   }
 
-  ASSERT_EQ((*read)->status.message, "");
-  EXPECT_GE((*read)->results.at(0).get_integer(), completed_count);
-  for (const PendingReply& payment : payments) {
-    EXPECT_EQ(wait_for_reply(payment).status.message, "");
-  }
-  EXPECT_EQ(read_coins(), std::ssize(payments));
+  const auto [reply, completed_count, payment_count] = execute_during_payments(request);
+
+  EXPECT_EQ(reply.status.message, "");
+  EXPECT_EQ(read_coins(), payment_count + std::ssize(request.get_operations()));
+}
+
+TEST_F(AdditionScenario, OverlappingAdditionsStarveNoDeletion) {
+  start_cluster_with("1000000");
+
+  const auto [reply, completed_count, payment_count] =
+      execute_during_payments(Request().get_field(get_key(), "coins").delete_record(get_key()));
+
+  ASSERT_EQ(reply.status.message, "");
+  EXPECT_EQ(*reply.results.at(0).get_integer() + read_coins().value_or(0), 1000000 + payment_count);
+}
+
+TEST_F(AdditionScenario, ExpiresWithRecordThatItLockedBeforeDeadline) {
+  start_cluster_with("100");
+  const TestSession payer = open_payer();
+  ASSERT_TRUE(execute_request(observer_, Request().set_expiry(get_key(), 300ms)).is_ok());
+  const auto [first, filter] = prepare_payment(open_payer(), make_payment(1));
+  run_for(400ms);
+
+  const PendingReply second = submit_request(payer, make_payment(20));
+  run_for(100ms);
+  get_network().remove_filter(filter);
+
+  EXPECT_TRUE(wait_for_reply(first).is_ok());
+  EXPECT_TRUE(wait_for_reply(second).is_ok());
+  EXPECT_EQ(read_coins(), 20);
 }
 
 TEST_F(AdditionScenario, IsFirstRequestOfNewClient) {

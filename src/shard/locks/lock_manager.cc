@@ -158,7 +158,8 @@ bool LockManager::add_lock_wait(const Waiter& waiter, const ClientRequest& reque
 }
 
 LockManager::Footprint LockManager::make_footprint(Operations operations) const {
-  std::string footprint = encode_footprint(operations);
+  // T11: the additions of a large request conflict with others only through the reads of a lock.
+  std::string footprint = encode_lock_footprint(operations);
   constexpr std::size_t index_entry_bytes = 40;
   Reservation reservation = environment_.memory_budget.reserve_bytes(
       get_waiting_pool(operations.size(), footprint.size()),
