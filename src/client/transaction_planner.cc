@@ -118,8 +118,9 @@ const RequestPart* TransactionPlanner::choose_decider(const RequestPlan& plan,
   if (hot_count > 1 && history.start_time_us != 0 && can_omit_decider(plan, history)) {
     return nullptr;
   }
-  // Without start times, only the order of the shards prevents those deadlocks.
-  if (history.start_time_us == 0 && !history.is_confirmation &&
+  // Without start times, only the order of the shards prevents those deadlocks. A transaction
+  // without retries never waits.
+  if (history.start_time_us == 0 && plan.retries_conflicts && !history.is_confirmation &&
       (hot_count > 1 || history.conflict_count > max_unordered_retry_count)) {
     return &find_highest_part(plan);
   }

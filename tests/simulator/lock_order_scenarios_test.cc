@@ -225,6 +225,39 @@ TEST_F(LockOrderScenario, TransactionsOfClientWithLateClockStarveNoWrite) {
   EXPECT_EQ((*write)->status.message, "");
 }
 
+// The gateway relies on that for merged writes: no other shard can leave their outcome unknown.
+TEST_F(LockOrderScenario, KeepsNamedDeciderWithoutRetriesIfSeveralPartsAreContended) {
+  start_sessions();
+  run_trades(24, [&](int /*number*/) { return make_trade(); });
+  run_for(10ms);
+  const auto decider_count =
+      count_messages<ClientRequest>([](const Envelope&, const ClientRequest& request) {
+        return request.kind == RequestKind::StrongWrite && request.shard == first_shard;
+      });
+
+  EXPECT_TRUE(execute_request(older_, make_trade().set_decider(get_key()).set_conflict_retry(false))
+                  .is_ok());
+
+  EXPECT_EQ(*decider_count, 1);
+}
+
+TEST_F(LockOrderScenario, EndsCyclesThroughThreeRecordsWithoutLockTimeout) {
+  start_sessions();
+  for (const bool names_decider : {false, true, false}) {
+    run_trades(60, [&](int number) {
+      const std::string decider = get_key(static_cast<ShardId>(number % 3));
+      return Request()
+          .increment_field(decider, "count", 1)
+          .increment_field(get_key(static_cast<ShardId>((number + 1) % 3)), "count", 1)
+          .set_decider(names_decider ? decider : "");
+    });
+  }
+
+  expect_no_lock_timeout();
+  EXPECT_EQ(execute_request(older_, make_get(Consistency::Strong, "count")).results.at(0).value,
+            "120");
+}
+
 TEST_F(LockOrderScenario, ClientWithoutStartTimesMakesProgressBesideOneWithThem) {
   start_sessions();
   simulate_previous_release(older_);
