@@ -132,7 +132,8 @@ const RequestPart* TransactionPlanner::choose_decider(const RequestPlan& plan,
 AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan, AttemptHistory& history) {
   // Without a start time, a part that is not queued fails at its first conflict.
   if (history.start_time_us == 0 && plan.retries_conflicts && context_.has_cluster_version(4)) {
-    const std::int64_t time_us = router_.get_cluster_time().value_or(Duration()).count();
+    const std::int64_t time_us =
+        router_.get_cluster_time().value_or(context_.clock.get_wall_time()).count();
     // Equal times would make both transactions yield. A corrected clock must still take effect.
     const bool is_repeated =
         time_us <= last_start_time_us_ && last_start_time_us_ - time_us < max_time_lead_us;

@@ -225,6 +225,60 @@ TEST_F(LockOrderScenario, TransactionsOfClientWithLateClockStarveNoWrite) {
   EXPECT_EQ((*write)->status.message, "");
 }
 
+class StartTimeScenario : public LockOrderScenario {
+ protected:
+  // Returns a client whose ShardInfos have time_ms while is_time_wrong_ is set. 0 means unknown.
+  SimulatedClient& create_client_with_time(std::int64_t time_ms) {
+    rewrite_messages<ShardInfo>([time_ms, this](ShardInfo& info) {
+      return is_time_wrong_ && std::exchange(info.time_ms, time_ms) != time_ms;
+    });
+    SimulatedClient& client = *open_session().client;
+    EXPECT_TRUE(execute_request({&client, client.open_unrecorded_session()}, make_trade()).is_ok());
+    return client;
+  }
+
+  // Sessions of busy_client keep the queues of the records filled until the reply has arrived.
+  Reply execute_during_trades(SimulatedClient& client, SimulatedClient& busy_client) {
+    std::vector<PendingReply> trades(12);
+    PendingReply reply;
+    for (int step = 0; reply == nullptr || !reply->has_value(); ++step, run_for(100us)) {
+      for (PendingReply& trade : trades) {
+        if (trade == nullptr || trade->has_value()) {
+          trade =
+              submit_request({&busy_client, busy_client.open_unrecorded_session()}, make_trade());
+        }
+      }
+      if (step == 1000) {
+        reply = submit_request({&client, client.open_unrecorded_session()},
+                               make_trade().set_timeout(500ms));
+      }
+    }
+    std::ranges::for_each(trades, [this](const PendingReply& trade) { wait_for_reply(trade); });
+    return **reply;
+  }
+
+  [[nodiscard]] std::int64_t get_time_ms() const {
+    return older_.client->get_process().get_wall_time_ms();
+  }
+
+  bool is_time_wrong_ = true;
+};
+
+TEST_F(StartTimeScenario, ClientWithLateEstimateStarvesNoTransaction) {
+  start_sessions();
+  SimulatedClient& late_client = create_client_with_time(get_time_ms() - 5000);
+  is_time_wrong_ = false;
+
+  EXPECT_EQ(execute_during_trades(*younger_.client, late_client).status.message, "");
+}
+
+TEST_F(StartTimeScenario, ClientWithoutClusterTimeStarvesNoTransaction) {
+  start_sessions();
+  SimulatedClient& client = create_client_with_time(0);
+
+  EXPECT_EQ(execute_during_trades(*younger_.client, client).status.message, "");
+}
+
 // The gateway relies on that for merged writes: no other shard can leave their outcome unknown.
 TEST_F(LockOrderScenario, KeepsNamedDeciderWithoutRetriesIfSeveralPartsAreContended) {
   start_sessions();

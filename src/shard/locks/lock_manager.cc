@@ -28,6 +28,12 @@ std::optional<std::uint64_t> hash_locked_cell(const Executor& executor, Operatio
   return std::nullopt;
 }
 
+// An imprecise latest_ms can be that of a wrong clock, or INT64_MAX.
+std::int64_t estimate_time_us(const ClusterClock& cluster_clock) {
+  const TimeBounds time = cluster_clock.get_bounds();
+  return 1000 * (time.is_precise ? time.latest_ms : cluster_clock.get_history_time_ms());
+}
+
 }  // namespace
 
 LockManager::LockManager(const ShardEnvironment& environment, ShardId shard,
@@ -49,7 +55,7 @@ LockManager::Rank LockManager::get_rank(const ClientRequest& request, const Wait
     return state->rank;
   }
   return {request.start_time_us != 0 ? request.start_time_us
-                                     : environment_.cluster_clock.get_bounds().latest_ms * 1000,
+                                     : estimate_time_us(environment_.cluster_clock),
           waiter != nullptr ? waiter->id : UINT64_MAX};
 }
 

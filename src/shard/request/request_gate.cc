@@ -1,5 +1,7 @@
 #include "shard/request/request_gate.h"
 
+#include <cstdlib>
+
 #include "common/instrumentation.h"
 #include "common/keys.h"
 #include "data/footprint.h"
@@ -48,6 +50,13 @@ bool has_exhausted_short_wait(const Attempt& attempt, Instant now) {
          (!request.waits_for_lock || request.max_lock_wait_ms != 0) && attempt.waiter != nullptr &&
          now >= attempt.waiter->arrival_time + std::chrono::milliseconds(std::max(
                                                    min_lease_wait_ms, request.max_lock_wait_ms));
+}
+
+// T7: a client estimates the cluster time from its last ShardInfo. With a late estimate, its
+// transactions would precede all others until the next one. An old transaction only costs a frame.
+bool is_far_from_present(std::int64_t start_time_us, const TimeBounds& time) {
+  constexpr std::int64_t max_error_ms = 250;
+  return time.is_precise && std::abs(start_time_us / 1000 - time.latest_ms) > max_error_ms;
 }
 
 }  // namespace
@@ -118,6 +127,11 @@ bool RequestGate::await_lock(Attempt& attempt, const Blocker& blocker, Operation
     return false;
   }
   COVER_BRANCH("T3_request_waits_for_lock");
+  if (request.start_time_us != 0 && !locks_.has_waited(attempt.waiter) &&
+      is_far_from_present(request.start_time_us, environment_.cluster_clock.get_bounds())) {
+    COVER_BRANCH("T7_client_time_corrected");
+    replies_.send_shard_info(attempt.connection);
+  }
   if (const Waiter* waiter = suspend_attempt(attempt);
       waiter != nullptr &&
       locks_.add_lock_wait(*waiter, request, blocker, footprint,
