@@ -143,7 +143,7 @@ class Request {
 
   // Overrides ClientOptions::default_timeout. The timeout includes every wait in the client.
   Request& set_timeout(std::chrono::milliseconds timeout);
-  // Makes the shard of key the decider of a transaction, which keeps locks off that shard.
+  // Makes the shard of key the decider, which takes no lock, unless several shards are contended.
   // That takes a second round trip. By default, the client chooses one only after a conflict.
   Request& set_decider(std::string_view key);
   // If false, a transaction that meets a lock fails with Conflict at once instead of retrying.
