@@ -65,7 +65,9 @@ AesGcm::AesGcm(std::size_t key_bytes)
   const OSSL_ALGORITHM* const algorithms =
       OSSL_PROVIDER_query_operation(provider, OSSL_OP_CIPHER, &is_temporary);
   const OSSL_ALGORITHM* algorithm = algorithms;
-  while (std::string_view(algorithm->algorithm_names).find(name) == std::string_view::npos) {
+  // Whole names must match, since OpenSSL 3.2 lists AES-128-GCM-SIV before AES-128-GCM.
+  while (fmt::format(":{}:", algorithm->algorithm_names).find(fmt::format(":{}:", name)) ==
+         std::string::npos) {
     CHECK_INVARIANT((++algorithm)->algorithm_names != nullptr, "the provider lacks {}", name);
   }
   const auto find_function = [&](int id) {
