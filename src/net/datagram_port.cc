@@ -97,7 +97,8 @@ std::span<char> DatagramPort::add_packet(const DatagramAddress& address, std::si
   return get_socket(address)->add_packet(address, byte_count);
 }
 
-void DatagramPort::handle_packets(std::span<const DatagramSocket::Packet> packets) {
+void DatagramPort::handle_packets(const DatagramSocket& socket,
+                                  std::span<const DatagramSocket::Packet> packets) {
   for (const DatagramSocket::Packet& packet : packets) {
     endpoint_.prefetch_stream(packet.bytes);
   }
@@ -110,7 +111,10 @@ void DatagramPort::handle_packets(std::span<const DatagramSocket::Packet> packet
   }
   handler_.prefetch_owners(owners_);
   for (const DatagramSocket::Packet& packet : packets) {
-    endpoint_.handle_packet(packet.address, packet.bytes);
+    // A client's IPv6 socket also receives from IPv4 addresses, to which it may have no socket.
+    if (get_socket(packet.address).get() == &socket) {
+      endpoint_.handle_packet(packet.address, packet.bytes);
+    }
   }
 }
 
@@ -120,7 +124,7 @@ void DatagramPort::handle_events(int descriptor, std::uint32_t events) {
   const std::size_t max_batch_count = is_listening_ ? max_node_batch_count : max_client_batch_count;
   for (std::size_t batch_count = 0; batch_count < max_batch_count; ++batch_count) {
     const std::span<DatagramSocket::Packet> packets = socket.receive_packets();
-    handle_packets(packets);
+    handle_packets(socket, packets);
     if (packets.size() < DatagramSocket::batch_size) {
       break;
     }

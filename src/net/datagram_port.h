@@ -37,7 +37,8 @@ class DatagramPort final : private PacketOutput, private EventLoop::DescriptorHa
 
  private:
   std::span<char> add_packet(const DatagramAddress& address, std::size_t byte_count) override;
-  void handle_packets(std::span<const DatagramSocket::Packet> packets);
+  void handle_packets(const DatagramSocket& socket,
+                      std::span<const DatagramSocket::Packet> packets);
   void handle_events(int descriptor, std::uint32_t events) override;
   [[nodiscard]] std::unique_ptr<DatagramSocket>& get_socket(const DatagramAddress& address) {
     return sockets_[is_listening_ || is_ipv4_address(address) ? 0 : 1];

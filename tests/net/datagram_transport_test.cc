@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <optional>
 #include <random>
 
@@ -80,6 +82,38 @@ TEST_F(DatagramTransportTest, RepliesFromTheAddressOfAWildcardSocketThatTheClien
     EXPECT_EQ(answers[0].address, make_datagram_address(endpoint));
     EXPECT_EQ(read_header<PacketHeader>(answers[0].bytes.data()).type, PacketType::Reset);
   }
+}
+
+// The IPv6 socket of a client also receives IPv4 packets, and it has no socket for their answers.
+TEST_F(DatagramTransportTest, ClientIgnoresPacketOfAnotherAddressFamily) {
+  const auto node_socket = DatagramSocket::open_for_node(*parse_endpoint("[::1]:0"));
+  if (!node_socket.is_ok()) {
+    GTEST_SKIP() << "the loopback interface has no IPv6 address";
+  }
+  port_ = get_local_port(FileDescriptor(::dup((*node_socket)->get_descriptor())));
+  open_and_send("first", "[::1]");
+  std::span<DatagramSocket::Packet> packets;
+  const auto wait_for_packet = [&](PacketType type) {
+    return run_until(loop_, [&] {
+      if (packets.empty() || read_header<PacketHeader>(packets.back().bytes.data()).type != type) {
+        packets = (*node_socket)->receive_packets();
+      }
+      return !packets.empty() &&
+             read_header<PacketHeader>(packets.back().bytes.data()).type == type;
+    });
+  };
+  ASSERT_TRUE(wait_for_packet(PacketType::Open));
+  const auto send_unknown_data = [](DatagramSocket& socket, const DatagramAddress& address) {
+    write_header(socket.add_packet(address, sizeof(DataHeader)).data(),
+                 DataHeader{{PacketType::Data, StreamId{1}, StreamId{2}}, 1});
+    socket.send_packets();
+  };
+  const DatagramAddress client_address = packets[0].address;
+  send_unknown_data(
+      **DatagramSocket::open_for_client(/*is_ipv4=*/true),
+      make_datagram_address(*parse_endpoint(fmt::format("127.0.0.1:{}", client_address.port))));
+  send_unknown_data(**node_socket, client_address);
+  EXPECT_TRUE(wait_for_packet(PacketType::Reset));
 }
 
 TEST_F(DatagramTransportTest, ExchangesFramesWithoutATcpConnection) {
