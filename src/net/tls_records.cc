@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 namespace tandemkv {
 namespace {
@@ -105,6 +106,10 @@ void TlsRecords::send_fatal_alert(std::uint8_t description, ByteBuffer& wire_out
 
 Status TlsRecords::decrypt_input(std::string_view wire_input, ByteBuffer& plaintext,
                                  const MessageHandler& handle_message) {
+  // A rejected record has taken its sequence number, so the next one would pass for its successor.
+  if (std::exchange(has_failed_, true)) {
+    return make_record_error(ErrorCode::IoError, "an earlier record was rejected");
+  }
   while (!wire_input.empty()) {
     const std::size_t held_bytes = partial_record_.get_size();
     const std::size_t record_bytes =
@@ -127,10 +132,12 @@ Status TlsRecords::decrypt_input(std::string_view wire_input, ByteBuffer& plaint
     }
     partial_record_ = {};
   }
+  has_failed_ = false;
   return {};
 }
 
-// Neither side pads a record, or puts other than one whole handshake message into it.
+// Neither side puts other than one whole handshake message into a record. Only OpenSSL may pad one,
+// when it rejects the certificate of a client whose own handshake has ended.
 Status TlsRecords::decrypt_record(std::string_view record, ByteBuffer& plaintext,
                                   const MessageHandler& handle_message) {
   const std::string_view body = record.substr(record_header_bytes);
@@ -140,7 +147,10 @@ Status TlsRecords::decrypt_record(std::string_view record, ByteBuffer& plaintext
                                record.substr(0, record_header_bytes), body, output)) {
     return make_record_error(ErrorCode::IoError, "a record is not authentic");
   }
-  const std::string_view content(output, body.size() - AesGcm::tag_bytes - 1);
+  std::string_view content(output, body.size() - AesGcm::tag_bytes - 1);
+  while (output[content.size()] == 0 && !content.empty()) {
+    content.remove_suffix(1);
+  }
   const char content_type = output[content.size()];
   if (content_type == SSL3_RT_APPLICATION_DATA) [[likely]] {
     plaintext.set_size(plaintext.get_size() + content.size());

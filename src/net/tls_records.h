@@ -12,7 +12,7 @@ namespace tandemkv {
 
 // The record layer of TLS 1.3 after the handshake, for TLS_AES_128_GCM_SHA256 (RFC 8446, 5 and 7).
 // It takes the traffic secrets over from OpenSSL, as the kernel's TLS does, and has a hundredth of
-// the size of an OpenSSL session. After a failure it is unusable.
+// the size of an OpenSSL session.
 class TlsRecords {
  public:
   static constexpr std::size_t key_bytes = 16;
@@ -32,7 +32,7 @@ class TlsRecords {
   // Returns false if the message does not fit into one record.
   bool send_message(std::uint8_t type, std::string_view body, ByteBuffer& wire_output);
   void send_fatal_alert(std::uint8_t description, ByteBuffer& wire_output);
-  // Consumes all of wire_input. An alert is a failure.
+  // Consumes all of wire_input. An alert is a failure. After a failure, every call fails.
   Status decrypt_input(std::string_view wire_input, ByteBuffer& plaintext,
                        const MessageHandler& handle_message);
 
@@ -59,6 +59,7 @@ class TlsRecords {
 
   AesGcm& cipher_;
   const std::size_t max_records_per_key_;
+  bool has_failed_ = false;
   ByteBuffer partial_record_;
   Direction sender_;
   Direction receiver_;

@@ -9,6 +9,58 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Forwards one TCP connection. It replaces the client's third encrypted record by a copy of the
+// second, and delivers both together. In a handshake with a ticket, the first is Finished.
+class RecordDeletingProxy final : public StreamHandler {
+ public:
+  RecordDeletingProxy(EventLoop& loop, std::string server_address)
+      : streams(loop), server_address_(std::move(server_address)) {}
+
+  void handle_open(ConnectionId connection) override {
+    if (client_ == ConnectionId::None) {
+      client_ = connection;
+      server_ = streams.open_connection(server_address_, *this);
+    }
+  }
+  std::size_t handle_input(ConnectionId connection, std::string_view input) override {
+    ByteBuffer* const output = streams.get_output(connection == client_ ? server_ : client_);
+    if (output == nullptr) {
+      return input.size();
+    }
+    if (connection == server_) {
+      output->append_bytes(input);
+      return input.size();
+    }
+    std::string_view rest = input;
+    while (rest.size() >= SSL3_RT_HEADER_LENGTH) {
+      const std::size_t record_bytes =
+          SSL3_RT_HEADER_LENGTH +
+          (static_cast<std::uint8_t>(rest[3]) << 8 | static_cast<std::uint8_t>(rest[4]));
+      if (rest.size() < record_bytes) {
+        break;
+      }
+      encrypted_count += rest[0] == SSL3_RT_APPLICATION_DATA ? 1 : 0;
+      for (int count = encrypted_count == 2   ? 2
+                       : encrypted_count == 3 ? 0
+                                              : 1;
+           count > 0; --count) {
+        output->append_bytes(rest.substr(0, record_bytes));
+      }
+      rest.remove_prefix(record_bytes);
+    }
+    return input.size() - rest.size();
+  }
+  void handle_close(ConnectionId /*connection*/, const Status& /*reason*/) override {}
+
+  TcpStreams streams;
+  std::size_t encrypted_count = 0;
+
+ private:
+  const std::string server_address_;
+  ConnectionId client_ = ConnectionId::None;
+  ConnectionId server_ = ConnectionId::None;
+};
+
 class SecureDatagramTest : public testing::Test {
  protected:
   SecureDatagramTest() {
@@ -107,6 +159,38 @@ TEST_F(SecureDatagramTest, BusyStreamMovesToTlsAndLosesNoFrame) {
   }));
   EXPECT_EQ(get_metric(*server_, "streams"), 0);
   EXPECT_THAT(client_handler_.close_reasons, testing::IsEmpty());
+}
+
+TEST_F(SecureDatagramTest, ForgedRecordAfterTheMoveOfAStreamDeletesNoBytes) {
+  const Security security = load_role(Role::Client);
+  connect_client(security, 1);  // For its ticket.
+  std::optional<RecordDeletingProxy> proxy;
+  do {
+    server_.emplace(loop_, load_role(Role::Peer));
+    proxy.emplace(loop_, fmt::format("127.0.0.1:{}",
+                                     *server_->start_listening("127.0.0.1:0", server_handler_)));
+    address_ = fmt::format("127.0.0.1:{}", *proxy->streams.start_listening("127.0.0.1:0", *proxy));
+  } while (!server_->accept_datagrams(address_, NodeId{1}, server_handler_).is_ok());
+  const ConnectionId connection = connect_client(security, 1)[0];
+
+  // Each frame is sent alone, so after the move it is one record.
+  std::size_t sent_count = 0;
+  std::size_t received_count = 0;
+  const auto make_payload = [](std::size_t index) {
+    return std::to_string(index) + std::string(15000, 'x');
+  };
+  server_handler_.on_frame = [&](ConnectionId, std::string_view payload) {
+    EXPECT_TRUE(payload == make_payload(received_count++)) << payload.substr(0, 8);
+  };
+  ASSERT_TRUE(run_until(loop_, [&] {
+    if (client_->is_output_delivered(connection)) {
+      send_payload(*client_, connection, make_payload(sent_count++));
+    }
+    // The first close is that of the connection which has carried the StreamMove.
+    return server_handler_.close_reasons.size() == 2 || HasFailure();
+  }));
+  EXPECT_GE(proxy->encrypted_count, 2);
+  EXPECT_EQ(get_metric(*server_, "moves_total"), 1);
 }
 
 TEST_F(SecureDatagramTest, NodeClosesTheStreamsOfARemovedAuthority) {

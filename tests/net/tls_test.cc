@@ -170,6 +170,18 @@ TEST_P(TlsSessionTest, RejectsARepeatedRecord) {
   EXPECT_EQ(plaintext.get_view(), "once");
 }
 
+TEST_P(TlsSessionTest, RejectsTheRecordsAfterAChangedOne) {
+  auto [sessions, outputs] = establish_sessions(get_cipher());
+  ASSERT_TRUE(sessions[0]->encrypt_output("first", outputs[0]).is_ok());
+  outputs[0].get_data()[outputs[0].get_size() - 1] ^= 1;
+  ByteBuffer plaintext;
+  EXPECT_FALSE(sessions[1]->decrypt_input(outputs[0].get_view(), plaintext, outputs[1]).is_ok());
+  outputs[0].clear_contents();
+  ASSERT_TRUE(sessions[0]->encrypt_output("second", outputs[0]).is_ok());
+  EXPECT_FALSE(sessions[1]->decrypt_input(outputs[0].get_view(), plaintext, outputs[1]).is_ok());
+  EXPECT_EQ(plaintext.get_view(), "");
+}
+
 TEST_P(TlsSessionTest, RefusesALaterCertificateOfAnotherRoleOrAuthority) {
   for (const auto& [root, role] : {std::pair{own, Role::Client}, std::pair{foreign, Role::Peer}}) {
     auto [sessions, outputs] = establish_sessions(get_cipher());
@@ -348,6 +360,14 @@ TEST_F(TlsTest, RefusesACertificateOfAnotherAuthority) {
   fs::copy_file(own / "ca.crt", foreign / "peer/ca.crt", fs::copy_options::overwrite_existing);
   EXPECT_EQ(expect_refusal(load_role(own, Role::Peer), load_role(foreign, Role::Peer)),
             ErrorCode::Unauthorized);
+}
+
+// As with RecordPadding in the OpenSSL configuration of the node's machine.
+TEST_F(TlsTest, ClientReadsAPaddedRefusal) {
+  fs::copy_file(own / "ca.crt", foreign / "client/ca.crt", fs::copy_options::overwrite_existing);
+  const Security server = load_role(own, Role::Peer);
+  SSL_CTX_set_block_padding(server.credentials->get_context()->get_handle(), 512);
+  EXPECT_EQ(expect_refusal(server, load_role(foreign, Role::Client)), ErrorCode::Unauthorized);
 }
 
 TEST_F(TlsTest, ClientRefusesAServerWithoutAPeerCertificateOfItsAuthority) {
