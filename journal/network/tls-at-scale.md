@@ -16,7 +16,7 @@ That configuration is the operator's policy, and OpenSSL's own default already s
 | Handshakes on the event loop | `HandshakeRunner` runs each step on a worker thread. It peeks at the socket, and afterwards discards the bytes that OpenSSL took, so data behind the handshake needs no second path |
 | Peers wait behind clients | An ALPN offer marks their ClientHello, and they have threads of their own. A false claim only gains what every client had before |
 | Clients connect when the leadership returns | A client that uses a shard connects to a voter that it has lost, that is new, or that is the preferred leader (H10) |
-| The leadership returns into a backlog | The node is unstable while more than 64 handshakes are unfinished (H10). That state exists in 0.3.3, so old leaders respect it |
+| The leadership returns into a backlog | The node is unstable while more than 64 handshakes are unfinished (H10; [later](../bugs/availability/silent-sockets-make-node-unstable.md) only those that wait for it). That state exists in 0.3.3, so old leaders respect it |
 | Clients repeat handshakes | After a failed connection, a running handshake is no silence. The first connection keeps its 2 s, which detect a frozen node |
 | 20 KiB and several microseconds in OpenSSL's session | `TlsRecords` takes the traffic secrets over after the handshake |
 

@@ -71,6 +71,12 @@ void ConnectionOpener::finish_connecting(TcpConnection& connection) {
   }
 }
 
+std::size_t ConnectionOpener::get_handshake_count() const {
+  DatagramPort* const port = connections_.get_datagram_port();
+  return (handshakes_ ? handshakes_->get_client_step_count() : 0) +
+         (port != nullptr ? port->get_endpoint().get_request_count() : 0);
+}
+
 void ConnectionOpener::run_timers() {
   const Instant now = loop_.get_time();
   for (; !setup_deadlines_.empty(); setup_deadlines_.pop_front()) {
@@ -162,14 +168,14 @@ void ConnectionOpener::start_session(TcpConnection& connection) {
     report_open(connection);
     return;
   }
-  connections_.set_phase(connection, TcpConnection::Phase::Handshaking);
+  connection.phase = TcpConnection::Phase::Handshaking;
   if (!connection.is_inbound) {
     handshakes_->queue_step(connection);
   }
 }
 
 void ConnectionOpener::report_open(TcpConnection& connection) {
-  connections_.set_phase(connection, TcpConnection::Phase::Open);
+  connection.phase = TcpConnection::Phase::Open;
   connections_.mark_dirty(connection);
   connection.handler->handle_open(connection.id);
 }

@@ -46,6 +46,8 @@ class ConnectionOpener {
   void finish_connecting(TcpConnection& connection);
   // For input in Phase::Handshaking.
   void continue_handshake(TcpConnection& connection) { handshakes_->queue_step(connection); }
+  // See Transport.
+  [[nodiscard]] std::size_t get_handshake_count() const;
 
   // Fails the setups that have timed out, and follows the credentials.
   void run_timers();

@@ -27,14 +27,6 @@ ConnectionSet::~ConnectionSet() {
   }
 }
 
-void ConnectionSet::set_phase(TcpConnection& connection, TcpConnection::Phase phase) {
-  if (connection.is_inbound) {
-    inbound_handshake_count_ -= connection.phase == TcpConnection::Phase::Handshaking ? 1 : 0;
-    inbound_handshake_count_ += phase == TcpConnection::Phase::Handshaking ? 1 : 0;
-  }
-  connection.phase = phase;
-}
-
 DatagramPort& ConnectionSet::open_datagram_port(DatagramPortHandler& handler,
                                                 StreamAuthenticator* authenticator) {
   return *(datagram_port_ = std::make_unique<DatagramPort>(loop_, handler, authenticator));
@@ -110,7 +102,7 @@ void ConnectionSet::report_failures() {
 }
 
 void ConnectionSet::close_socket(TcpConnection& connection) {
-  set_phase(connection, TcpConnection::Phase::Failed);
+  connection.phase = TcpConnection::Phase::Failed;
   limiter_.remove_connection(connection);
   if (connection.stream != nullptr) {
     connection.datagram_endpoint->close_stream(*std::exchange(connection.stream, nullptr));

@@ -29,13 +29,6 @@ class ConnectionSet : public ConnectionTable {
   [[nodiscard]] ConnectionLimiter& get_limiter() { return limiter_; }
   [[nodiscard]] BufferPool& get_buffer_pool() { return buffer_pool_; }
 
-  // Moves connection into Phase::Handshaking or out of it.
-  void set_phase(TcpConnection& connection, TcpConnection::Phase phase);
-  [[nodiscard]] std::size_t get_handshake_count() const {
-    return inbound_handshake_count_ +
-           (datagram_port_ ? datagram_port_->get_endpoint().get_request_count() : 0);
-  }
-
   // Call at most once. Destruction does not call handler.
   DatagramPort& open_datagram_port(DatagramPortHandler& handler,
                                    StreamAuthenticator* authenticator);
@@ -84,7 +77,6 @@ class ConnectionSet : public ConnectionTable {
   const Security& security_;
   ConnectionLimiter limiter_;
   BufferPool buffer_pool_;
-  std::size_t inbound_handshake_count_ = 0;
   std::unique_ptr<DatagramPort> datagram_port_;
   std::vector<ConnectionId> dirty_connections_;
   std::vector<std::pair<ConnectionId, Status>> failures_;

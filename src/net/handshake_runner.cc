@@ -48,7 +48,7 @@ struct HandshakeRunner::Step {
 };
 
 HandshakeRunner::Queue::Queue(EventLoop& loop, std::size_t thread_count, ThreadPriority priority)
-    : free_job_count(thread_count * jobs_per_thread),
+    : max_job_count(thread_count * jobs_per_thread),
       pool(loop, "tkv-handshake", thread_count, priority) {}
 
 HandshakeRunner::HandshakeRunner(EventLoop& loop, const Security& security,
@@ -91,7 +91,7 @@ void HandshakeRunner::queue_step(TcpConnection& connection) {
 }
 
 void HandshakeRunner::start_steps(Queue& queue) {
-  while (queue.free_job_count > 0 &&
+  while (queue.job_count < queue.max_job_count &&
          !(queue.started_connections.empty() && queue.new_connections.empty())) {
     ConnectionId id = ConnectionId::None;
     if (queue.started_connections.empty()) {
@@ -119,7 +119,7 @@ void HandshakeRunner::start_step(Queue& queue, TcpConnection& connection) {
   }
   const auto step = std::make_shared<Step>(
       Step{rotation_.get_context(), std::move(connection.tls), std::move(*input)});
-  --queue.free_job_count;
+  ++queue.job_count;
   queue.pool.submit_job(
       [step, is_inbound = connection.is_inbound, cipher = cipher_.get(),
        &tickets = credentials_.get_tickets(),
@@ -140,7 +140,7 @@ void HandshakeRunner::start_step(Queue& queue, TcpConnection& connection) {
         step->consumed_bytes = step->input.size() - rest.size();
       },
       [this, &queue, step, id = connection.id] {
-        ++queue.free_job_count;
+        --queue.job_count;
         if (TcpConnection* waiting_connection = connections_.find_connection(id)) {
           finish_step(*waiting_connection, *step);
         }

@@ -24,6 +24,12 @@ class HandshakeRunner {
   // For a connection in Phase::Handshaking that has input, or is outbound and has no session yet.
   // It is paused until the step has run.
   void queue_step(TcpConnection& connection);
+  // The steps of inbound clients that wait or run. Anyone can open a connection and stay silent, so
+  // a handshake that waits for the other side does not count (H10).
+  [[nodiscard]] std::size_t get_client_step_count() const {
+    return inbound_queue_.started_connections.size() + inbound_queue_.new_connections.size() +
+           inbound_queue_.job_count;
+  }
 
  private:
   struct Step;
@@ -34,7 +40,8 @@ class HandshakeRunner {
     // under overload the oldest are about to time out.
     std::deque<ConnectionId> started_connections;
     std::vector<ConnectionId> new_connections;
-    std::size_t free_job_count;
+    const std::size_t max_job_count;
+    std::size_t job_count = 0;
     WorkerPool pool;
   };
 

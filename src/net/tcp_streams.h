@@ -58,9 +58,7 @@ class TcpStreams final : EventLoop::DescriptorHandler, EventLoop::IoHook {
   // False once the connection is closed or has failed.
   [[nodiscard]] bool is_open(ConnectionId id) const;
   [[nodiscard]] bool is_handshaking(ConnectionId id) const;
-  [[nodiscard]] std::size_t get_handshake_count() const {
-    return connections_.get_handshake_count();
-  }
+  [[nodiscard]] std::size_t get_handshake_count() const { return opener_.get_handshake_count(); }
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId id) const;
   [[nodiscard]] std::size_t get_unconsumed_bytes(ConnectionId id) const;
   [[nodiscard]] Rights get_rights(ConnectionId id) const;

@@ -88,7 +88,7 @@ class Transport {
   // Whether the other side's kernel has accepted the connection, and its authentication has yet to
   // end. The transport then fails it if that takes too long.
   [[nodiscard]] virtual bool is_handshaking(ConnectionId /*connection*/) const { return false; }
-  // The number of inbound connections in that state.
+  // The handshakes of inbound clients that wait for this side.
   [[nodiscard]] virtual std::size_t get_handshake_count() const { return 0; }
   [[nodiscard]] virtual Rights get_rights(ConnectionId connection) const = 0;
   // For logs: the certificate and the host of the other side, as one line of printable text.

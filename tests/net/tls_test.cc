@@ -306,6 +306,21 @@ TEST_F(TlsTest, PeerConnectsAndIsServedWhileTheHandshakesOfClientsWait) {
   EXPECT_EQ(pair.server.get_handshake_count(), 0);
 }
 
+TEST_F(TlsTest, HandshakesThatWaitForTheirClientsAreNoBacklog) {
+  TransportPair pair(load_role(own, Role::Peer), load_role(own, Role::Client));
+  TcpTransport plain_client(pair.loop);
+  RecordingHandler plain_handler;
+  const std::string address = fmt::format("127.0.0.1:{}", pair.port);
+  plain_client.open_connection(address, plain_handler);
+  plain_client.get_output(plain_client.open_connection(address, plain_handler))
+      ->append_bytes("\x16");  // The first byte of a ClientHello.
+  ASSERT_TRUE(run_until(pair.loop, [&] { return plain_handler.opened.size() == 2; }));
+  pair.open_connection();
+  ASSERT_TRUE(run_until(pair.loop, [&] { return !pair.server_handler.opened.empty(); }));
+  EXPECT_TRUE(run_until(pair.loop, [&] { return pair.server.get_handshake_count() == 0; }));
+  EXPECT_THAT(plain_handler.close_reasons, IsEmpty());
+}
+
 TEST_F(TlsTest, ClientsLoopRunsDuringItsHandshakeAndMayCloseTheConnection) {
   const Security client_security = load_role(own, Role::Client);
   HandshakeBlocker blocker(client_security);
