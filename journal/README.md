@@ -152,4 +152,5 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [store-review](testing/store-review.md): A model-labelled review of the table store and its checkpoints
 - [sorted-runs-review](testing/sorted-runs-review.md): A model-labelled review of the sorted runs, paced checkpoints and the leader's data path
 - [availability-review](testing/availability-review.md): A model-labelled review of fitness, admission, the runtime and their tests, with a count of the mechanisms
+- [network-review](testing/network-review.md): A model-labelled review of TLS, tickets and datagram streams
 - [new-user-run](testing/new-user-run.md): A model-labelled run through the manual
