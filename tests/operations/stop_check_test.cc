@@ -55,6 +55,14 @@ TEST_F(StopCheckTest, CountsTargetOfMoveBeforeItVotes) {
   EXPECT_EQ(check_stop({1, 2}), "");
 }
 
+TEST_F(StopCheckTest, CountsAnotherStoppingNodeAsTargetOfWaitingMove) {
+  create_status(7);
+  status.waiting_move_count = 1;
+  EXPECT_THAT(check_stop({1, 2, 6}), testing::HasSubstr("shard 0: a waiting move"));
+  EXPECT_EQ(check_stop({1, 2}), "");
+  EXPECT_EQ(check_stop({1, 6}), "");
+}
+
 TEST_F(StopCheckTest, RefusesOnlyTheNodesOfUnavailableShard) {
   create_status(7);
   status.shards[0].is_available = false;

@@ -13,7 +13,9 @@ namespace {
 class StopCheck {
  public:
   StopCheck(const ClusterStatus& status, const std::set<NodeId>& stopping_nodes)
-      : map_(status.map), stopping_nodes_(stopping_nodes) {
+      : map_(status.map),
+        stopping_nodes_(stopping_nodes),
+        has_waiting_moves_(status.waiting_move_count > 0) {
     for (const NodeStatus& node : status.nodes) {
       if (node.is_up && !stopping_nodes.contains(node.id)) {
         remaining_nodes_[node.id] = &node;
@@ -42,11 +44,17 @@ class StopCheck {
         missing_nodes.push_back(member);
       }
     }
-    if (missing_nodes.size() <= placed_nodes.size() / 2) {
+    const std::size_t tolerance = placed_nodes.size() / 2;
+    // The planner chooses the shard and the target of a move only when it starts.
+    if (missing_nodes.size() == tolerance && has_waiting_moves_ &&
+        !std::ranges::includes(members, stopping_nodes_)) {
+      return "a waiting move may give it a replica on another of these nodes; wait for the moves";
+    }
+    if (missing_nodes.size() <= tolerance) {
       return {};
     }
-    return fmt::format("it tolerates the loss of {} replicas, and would lack node {}{}",
-                       placed_nodes.size() / 2, fmt::join(missing_nodes, ", "),
+    return fmt::format("it tolerates the loss of {} replicas, and would lack node {}{}", tolerance,
+                       fmt::join(missing_nodes, ", "),
                        shard.problem.empty() ? "" : " (" + shard.problem + ")");
   }
 
@@ -75,6 +83,7 @@ class StopCheck {
  private:
   const ClusterMap& map_;
   const std::set<NodeId>& stopping_nodes_;
+  const bool has_waiting_moves_;
   std::map<NodeId, const NodeStatus*> remaining_nodes_;
 };
 
