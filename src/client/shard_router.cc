@@ -235,6 +235,8 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     route.voters = std::move(voters);
   } else if (!info.view.is_set() && !voters.empty()) {
     route.placement = std::move(voters);
+    // The leader's replica has moved away, so the next lookup goes to the preferred leader.
+    route.lookup_count = &sender == route.leader ? 0 : route.lookup_count;
   }
   route.is_confirming_outage = false;
   if (info.leader == NodeId::None) {
@@ -281,7 +283,9 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   }
   // The sender can describe its view at once, but it may not know the leader of its term yet.
   const bool is_lookup_due = now >= route.next_lookup_time || route.watched_replica != nullptr;
-  if ((reply.term > route.term && is_lookup_due) ||
+  // A lookup at a node that has erased its replica would only delay the next one.
+  const bool has_no_replica = reply.kind == ReplyKind::NotLeader && !reply.view.is_set();
+  if ((reply.term > route.term && is_lookup_due && !has_no_replica) ||
       (reply.view > route.view && (is_lookup_due || route.lookup_target == nullptr))) {
     COVER_BRANCH("client_refreshes_stale_route");
     send_lookup(reply.shard, sender);

@@ -46,6 +46,28 @@ class ManyNodesScenario : public ScenarioTest {
   }
 };
 
+TEST_F(ManyNodesScenario, ClientsFindLeaderAtOnceAfterTheirsHasErasedItsReplica) {
+  options_.extra_founder_count = 0;
+  options_.spare_node_count = 1;
+  options_.has_admin_service = false;
+  start_cluster();
+  std::vector<TestSession> sessions;
+  for (int count = 0; count < 10; ++count) {
+    sessions.push_back(open_session());
+  }
+  SimulatedNode& former_leader = wait_for_leader();
+  replace_node(former_leader, cluster_->get_nodes().back());
+  wait_until("the replica is erased",
+             [&] { return former_leader.get_raft_state(first_shard).is_inactive(); });
+  run_for(1s);
+
+  for (const TestSession& session : sessions) {
+    const PendingReply reply = submit_request(session, make_get(Consistency::Causal, "name"));
+    run_for(10ms);
+    EXPECT_TRUE(reply->has_value());
+  }
+}
+
 TEST_F(ManyNodesScenario, MetadataOutageOpensFewConnectionsAndLeavesNone) {
   start_cluster();
   const ShardId metadata_shard = cluster_->get_config().get_metadata_shard();
