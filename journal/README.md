@@ -84,6 +84,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [fitness-to-lead](network/fitness-to-lead.md): Nodes that send heartbeats and do not serve
 - [rebuild-latency](network/rebuild-latency.md): Other sessions' latency while a node returns
 - [catch-up-slices](network/catch-up-slices.md): What a catch-up after lag costs the other players
+- [snapshot-pacing](network/snapshot-pacing.md): What a rebuild and a repair cost the other players
 - [tls](network/tls.md): TLS: authentication and the cost per frame
 - [tls-at-scale](network/tls-at-scale.md): A restart beside thousands of TLS clients, and the memory and CPU time of a session
 - [certificate-rotation](network/certificate-rotation.md): Replacing certificates without a restart

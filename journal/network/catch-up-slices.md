@@ -35,6 +35,5 @@ No request of the other players failed in any run.
 
 - A follower whose disk stalls keeps receiving until its window is full, and then confirms all of it at once.
 - Entries from the leader's WAL are sent in slices of 1 MiB, as before.
-- **A rebuild** was measured, but not changed. One of the five nodes restarted on an empty disk and received 1 GB. The others' p99 went from 1.9 / 3.1 to 7.4 / 8.7 ms, and with `snapshot_bytes_per_second = "50MiB"` from 0.5 / 1.3 to 0.8 / 3.1 (one run each, the first on a noisier machine).
+- **A rebuild** was measured, and [paced later](snapshot-pacing.md). One of the five nodes restarted on an empty disk and received 1 GB. The others' p99 went from 1.9 / 3.1 to 7.4 / 8.7 ms, and with `snapshot_bytes_per_second = "50MiB"` from 0.5 / 1.3 to 0.8 / 3.1 (one run each, the first on a noisier machine).
   That setting limits each sender, so four of them kept the receiver's loop busy for up to 85 ms at a time, in copies and page faults. The senders' loops had no long step, but their store threads took a tenth of the shared cores.
-  A limit at the receiver, while it leads shards, is the next step. It matters for the repair of a zone, whose targets serve players.

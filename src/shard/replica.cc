@@ -185,6 +185,14 @@ std::size_t Replica::run_slice(std::size_t max_work) {
   return work + (leader_ ? leader_->run_slice(max_work - std::min(work, max_work)) : 0);
 }
 
+void Replica::resume_snapshots() {
+  if (leader_) {
+    leader_->get_snapshot_transfers().resume_senders();
+  } else if (snapshot_receiver_) {
+    snapshot_receiver_->acknowledge_chunks();
+  }
+}
+
 void Replica::trim_log(LogIndex min_entry_count) {
   const LogIndex index =
       std::min({raft_.get_replicated_index(), state_.get_cached_index(), retention_.get_index()});

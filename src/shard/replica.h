@@ -35,6 +35,8 @@ class Replica {
                       std::string_view encoded_request, Operations operations);
   // Called by the WorkScheduler. Returns the work that was done.
   std::size_t run_slice(std::size_t max_work);
+  // Called by the SnapshotPacer.
+  void resume_snapshots();
   void run_timers();
   // Call once per tick. True for a follower with a leader whose commit index has risen since the
   // previous call.

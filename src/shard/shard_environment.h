@@ -13,6 +13,7 @@
 #include "shard/request/commit_notices.h"
 #include "shard/shard_info_sender.h"
 #include "shard/shard_services.h"
+#include "shard/snapshot/snapshot_pacer.h"
 #include "shard/state/entry.h"
 #include "shard/time/cluster_clock.h"
 #include "store/prefetcher.h"
@@ -47,6 +48,7 @@ struct ShardEnvironment : RaftEnvironment {
   CacheAccount& cache_account;
   CheckpointSignals& checkpoint_signals;
   WorkScheduler& work_scheduler;
+  SnapshotPacer& snapshot_pacer;
   FairQueue& fair_queue;
   MarkerListener& marker_listener;
   const RetainedWal& retained_wal;

@@ -18,9 +18,14 @@ enum class ReplicaRole : std::uint8_t { Leader, Follower };
 // What replicas and the checkpointer tell each other.
 class CheckpointSignals {
  public:
-  void request_checkpoint() { is_requested_ = true; }
-  // Returns true once after any number of requests.
+  // B9: one that is not urgent leaves most of the event loop and the disk to the players.
+  void request_checkpoint(bool is_urgent = true) {
+    is_requested_ = true;
+    is_request_urgent_ |= is_urgent;
+  }
+  // Each of these returns true once after any number of such requests.
   bool take_request() { return std::exchange(is_requested_, false); }
+  bool take_urgent_request() { return std::exchange(is_request_urgent_, false); }
 
   // A paced checkpoint can take many seconds for a shard, and keep a store batch open as long.
   void request_batch_submission() { is_submission_requested_ = true; }
@@ -47,6 +52,7 @@ class CheckpointSignals {
 
  private:
   bool is_requested_ = false;
+  bool is_request_urgent_ = false;
   bool is_submission_requested_ = false;
   std::array<bool, 2> is_at_limit_{};
   std::uint64_t write_rate_ = unlimited_write_rate;

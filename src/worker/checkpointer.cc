@@ -29,7 +29,9 @@ bool Checkpointer::is_due() const {
 
 bool Checkpointer::run_slice(std::size_t record_count) {
   if (environment_.checkpoint_signals.take_request()) {
-    is_requested_ = is_urgent_ = true;
+    is_requested_ = is_expedited_ = true;
+    is_urgent_ |= environment_.checkpoint_signals.take_urgent_request() ||
+                  !SnapshotPacer::is_serving_players(environment_.peers.get_own_state().load);
   }
   if (phase_ == Phase::Idle && !environment_.group_commit.is_writing() && is_due()) {
     start_checkpoint();
@@ -59,6 +61,8 @@ bool Checkpointer::run_slice(std::size_t record_count) {
     } else {
       continue_freeze(freezes_.begin(), record_count);
     }
+  } else if (is_expedited_ && phase_ == Phase::WritingCells && batch_.can_submit()) {
+    write_expedited_cells();
   }
   if (batch_.can_submit() && environment_.checkpoint_signals.take_submission_request()) {
     submit_cells(true);
@@ -156,6 +160,16 @@ void Checkpointer::write_cells(std::size_t record_count) {
   }
   if (phase_ == Phase::WritingCells) {
     batch_.reserve_batch();
+  }
+}
+
+// B9. A record takes about 1 us, so this uses an eighth of the event loop.
+void Checkpointer::write_expedited_cells() {
+  const Instant now = environment_.clock.get_time();
+  if (now - step_time_ >= std::chrono::milliseconds(1)) {
+    COVER_BRANCH("B9_checkpoint_step");
+    const Duration elapsed_time = now - std::exchange(step_time_, now);
+    write_cells(static_cast<std::size_t>(std::min<Duration::rep>(elapsed_time.count() / 8, 512)));
   }
 }
 
@@ -319,7 +333,8 @@ void Checkpointer::commit_checkpoint() {
                                    phase_ = Phase::Idle;
                                    // Whoever still needs one asks again.
                                    environment_.checkpoint_signals.take_request();
-                                   is_requested_ = is_urgent_ = false;
+                                   environment_.checkpoint_signals.take_urgent_request();
+                                   is_requested_ = is_urgent_ = is_expedited_ = false;
                                  });
 }
 

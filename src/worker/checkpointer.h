@@ -67,6 +67,7 @@ class Checkpointer {
   }
   void start_checkpoint();
   void write_cells(std::size_t record_count);
+  void write_expedited_cells();
   void continue_freeze(std::vector<Freeze>::iterator freeze, std::size_t record_count);
   void capture_replica(Replica& replica);
   void record_progress();
@@ -90,6 +91,8 @@ class Checkpointer {
   Phase phase_ = Phase::Idle;
   bool is_requested_ = false;
   bool is_urgent_ = false;
+  bool is_expedited_ = false;  // B9: it takes a step per millisecond, even ahead of its schedule.
+  Instant step_time_;          // Of the last such step.
   bool is_all_metadata_requested_ = false;
   bool is_storing_all_metadata_ = false;
   std::vector<Freeze> freezes_;  // A checkpoint pauses until none is left.

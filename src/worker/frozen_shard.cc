@@ -33,8 +33,9 @@ ShardHasher::ShardHasher(RecordStore& store, const FrozenShard& frozen)
       control_hash_(hash_bytes(frozen.control_state.encode_state())),
       pairs_{.bucket_hashes = std::vector<std::uint64_t>(record_bucket_count)} {}
 
-void ShardHasher::hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback) {
-  store_.scan_range(remaining_range_, 256 * kibibyte, snapshot_,
+void ShardHasher::hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback,
+                                  std::size_t max_bytes) {
+  store_.scan_range(remaining_range_, max_bytes, snapshot_,
                     [self = shared_from_this(),
                      callback = std::move(callback)](const Result<ScanResult>& result) {
                       if (!result.is_ok()) {

@@ -41,10 +41,13 @@ struct ShardHashes {
 // Scans a frozen shard, one chunk at a time. It lives at least until its last callback returns.
 class ShardHasher : public std::enable_shared_from_this<ShardHasher> {
  public:
+  static constexpr std::size_t default_chunk_bytes = 256 * kibibyte;
+
   ShardHasher(RecordStore& store, const FrozenShard& frozen);
 
   // Passes the size of the chunk. Precondition: !is_complete().
-  void hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback);
+  void hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback,
+                       std::size_t max_bytes = default_chunk_bytes);
   void hash_all_chunks(std::function<void(const Result<ShardHashes>&)> callback);
   [[nodiscard]] bool is_complete() const { return remaining_range_.begin.empty(); }
   [[nodiscard]] ShardHashes get_hashes() const;

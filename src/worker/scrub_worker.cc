@@ -11,6 +11,12 @@ Activity choose_activity(const Replica& replica) {
   return view.members.size() > view.get_voter_count() ? Activity::Snapshot : Activity::Scrub;
 }
 
+// B9: the event loop hashes a chunk in one step.
+std::size_t get_chunk_bytes(const ShardEnvironment& environment) {
+  return ShardHasher::default_chunk_bytes /
+         (SnapshotPacer::is_serving_players(environment.peers.get_own_state().load) ? 4 : 1);
+}
+
 }  // namespace
 
 void ScrubWorker::handle_request(NodeId sender, const ScrubRequest& request) {
@@ -111,7 +117,8 @@ void ScrubWorker::run_pending_work() {
       next_job = &job;
     }
   }
-  if (next_job != nullptr && !is_reading_) {
+  if (next_job != nullptr && !is_reading_ &&
+      environment_.snapshot_pacer.take_turn(next_job->reply.shard, get_chunk_bytes(environment_))) {
     hash_next_chunk(*next_job);
   }
 }
@@ -120,29 +127,31 @@ void ScrubWorker::hash_next_chunk(const Job& job) {
   is_reading_ = true;
   read_shard_ = job.reply.shard;
   read_start_time_ = environment_.clock.get_time();
-  job.hasher->hash_next_chunk([this, hasher = job.hasher](const Result<std::size_t>& byte_count) {
-    is_reading_ = false;
-    const auto item = jobs_.find(read_shard_);
-    if (item == jobs_.end() || item->second.hasher != hasher) {
-      return;
-    }
-    if (!byte_count.is_ok()) {
-      enter_stage(item->second, ScrubStage::Ended);
-      return;
-    }
-    environment_.work_scheduler.charge_activity(choose_activity(*item->second.replica),
-                                                static_cast<std::int64_t>(*byte_count));
-    if (hasher->is_complete()) {
-      if (Replica& replica = *item->second.replica;
-          replica.get_state().get_generation() == item->second.generation) {
-        replica.get_integrity().record_complete_read();
-      }
-      item->second.reply.hash = hasher->get_hashes().state_hash;
-      item->second.reply.cell_count = hasher->get_hashes().cell_count;
-      item->second.reply.bucket_hashes = hasher->get_bucket_hashes();
-      enter_stage(item->second, ScrubStage::Hashed);
-    }
-  });
+  job.hasher->hash_next_chunk(
+      [this, hasher = job.hasher](const Result<std::size_t>& byte_count) {
+        is_reading_ = false;
+        const auto item = jobs_.find(read_shard_);
+        if (item == jobs_.end() || item->second.hasher != hasher) {
+          return;
+        }
+        if (!byte_count.is_ok()) {
+          enter_stage(item->second, ScrubStage::Ended);
+          return;
+        }
+        environment_.work_scheduler.charge_activity(choose_activity(*item->second.replica),
+                                                    static_cast<std::int64_t>(*byte_count));
+        if (hasher->is_complete()) {
+          if (Replica& replica = *item->second.replica;
+              replica.get_state().get_generation() == item->second.generation) {
+            replica.get_integrity().record_complete_read();
+          }
+          item->second.reply.hash = hasher->get_hashes().state_hash;
+          item->second.reply.cell_count = hasher->get_hashes().cell_count;
+          item->second.reply.bucket_hashes = hasher->get_bucket_hashes();
+          enter_stage(item->second, ScrubStage::Hashed);
+        }
+      },
+      get_chunk_bytes(environment_));
 }
 
 }  // namespace tandemkv

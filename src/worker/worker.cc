@@ -28,6 +28,7 @@ Worker::Worker(const WorkerEnvironment& environment)
       admission_(config_.settings, environment.clock, environment.transport, memory_budget_,
                  cache_account_, checkpoint_signals_, environment.group_commit, fair_queue_),
       work_scheduler_(config_, environment.clock, cache_account_),
+      snapshot_pacer_(config_, environment.clock, environment.peers.get_own_load()),
       freezer_(environment.store, replicas_, checkpointer_),
       wal_history_(config_.settings, environment.cluster_clock, wal_, replicas_),
       environment_{{environment.node_id, config_.replica_count, config_.settings, environment.clock,
@@ -44,6 +45,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                    cache_account_,
                    checkpoint_signals_,
                    work_scheduler_,
+                   snapshot_pacer_,
                    fair_queue_,
                    freezer_,
                    wal_history_,
@@ -284,8 +286,12 @@ Instant Worker::run_replicas() {
   const bool has_more_timers = replicas_.run_timers();
   scrub_worker_.run_pending_work();
   readability_checker_.run_pending_work();
-  const Instant wal_read_time =
-      std::min({wal_catch_up_.run_pending_work(), history_reader_.run_pending_work()});
+  const Instant wake_time =
+      std::min({wal_catch_up_.run_pending_work(), history_reader_.run_pending_work(),
+                snapshot_pacer_.run_turns([&](ShardId shard) {
+                  replicas_.find_replica(shard)->resume_snapshots();
+                  scrub_worker_.run_pending_work();
+                })});
   flush_schedule_.take_due_shards(shards_);
   replicas_.prefetch_replicas(shards_);
   for (const ShardId shard : shards_) {
@@ -293,7 +299,7 @@ Instant Worker::run_replicas() {
       leader->flush_log();
     }
   }
-  return has_more_timers ? environment_.clock.get_time() : wal_read_time;
+  return has_more_timers ? environment_.clock.get_time() : wake_time;
 }
 
 Instant Worker::run_storage_work() {

@@ -129,6 +129,7 @@ class Worker {
   FairQueue fair_queue_;
   AdmissionControl admission_;
   WorkScheduler work_scheduler_;
+  SnapshotPacer snapshot_pacer_;
   ShardFreezer freezer_;
   WalHistory wal_history_;
   ScratchBuffers scratch_;

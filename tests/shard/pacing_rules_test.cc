@@ -4,6 +4,7 @@
 
 #include "runtime/memory_budget.h"
 #include "shard/admission/work_scheduler.h"
+#include "shard/snapshot/snapshot_pacer.h"
 
 namespace tandemkv {
 namespace {
@@ -43,6 +44,33 @@ TEST_F(PacingRuleTest, SnapshotChunksKeepToTheirRateAndUrgentOnesGoFirst) {
   EXPECT_FALSE(scheduler_.may_run(Activity::Snapshot, /*is_urgent=*/false));
   now_ += config_.settings.tick_interval;
   EXPECT_TRUE(scheduler_.may_run(Activity::Snapshot, /*is_urgent=*/false));
+}
+
+TEST_F(PacingRuleTest, SnapshotsShareRateThatFollowsIdleTime) {
+  config_.shard_count = 2;
+  config_.settings.snapshot_bytes_per_second = 100'000'000;
+  // Returns the chunks of 100,000 bytes that two shards pass in 1 s.
+  const auto count_turns = [&](std::uint32_t busy_percent) {
+    const NodeLoad load{.request_rate = 1000, .busy_percent = busy_percent};
+    SnapshotPacer pacer(config_, *this, load);
+    std::vector<int> turn_counts(2);
+    const auto take_turns = [&](ShardId shard) {
+      while (pacer.take_turn(shard, 100'000)) {
+        ++turn_counts[to_integer(shard)];
+      }
+    };
+    take_turns(ShardId{0});
+    take_turns(ShardId{1});
+    for (const Instant end_time = now_ + 1s; now_ < end_time;) {
+      now_ = pacer.run_turns(take_turns);
+    }
+    EXPECT_NEAR(turn_counts[0], turn_counts[1], 2);
+    return turn_counts[0] + turn_counts[1];
+  };
+
+  EXPECT_EQ(count_turns(0), 1000);
+  EXPECT_EQ(count_turns(75), 250);
+  EXPECT_EQ(count_turns(100), 100);
 }
 
 TEST_F(PacingRuleTest, PausedActivityResumesAfterItsDuration) {

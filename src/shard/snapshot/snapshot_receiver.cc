@@ -45,10 +45,23 @@ bool SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
   if (is_next) {
     COVER_BRANCH("snapshot_chunk_received");
     reply_.sequence = chunk.sequence;
+    unacknowledged_sizes_.push_back(chunk.pairs.size());
+    is_paced_ = !chunk.is_urgent;
+    if (const Settings& settings = environment_.settings; !batch_.pairs.is_empty()) {
+      // Growth by doubling would copy up to a whole batch in one step of the event loop.
+      const std::size_t capacity =
+          settings.checkpoint_batch_bytes / 2 + 6 * settings.snapshot_chunk_bytes;
+      batch_.pairs.reserve_tail(capacity - std::min(capacity, batch_.pairs.get_size()));
+    }
     copy_pairs(chunk.pairs, 0, generation_prefix_, batch_.pairs);
+  }
+  if (!is_next && unacknowledged_sizes_.empty()) {
+    environment_.peers.send_message(sender_, reply_);  // The last reply may have been lost.
+    return false;
   }
   if (!is_next || chunk.metadata.empty()) {
     write_full_batch();
+    acknowledge_chunks();
     return false;
   }
   environment_.peers.send_message(sender_, reply_);
@@ -64,28 +77,43 @@ bool SnapshotReceiver::handle_chunk(const SnapshotChunk& chunk) {
   return true;
 }
 
-// Acknowledges the last chunk, unless one batch is being written and the next is full.
+bool SnapshotReceiver::is_batch_full() const {
+  return batch_.pairs.get_size() > environment_.settings.checkpoint_batch_bytes / 2;
+}
+
 void SnapshotReceiver::write_full_batch() {
-  if (batch_.pairs.get_size() >= environment_.settings.checkpoint_batch_bytes / 2) {
-    if (std::exchange(is_writing_, true)) {
-      return;
-    }
-    const std::uint64_t byte_count =
-        std::min(batch_.pairs.get_size(), unwritten_bytes_.get_byte_count());
-    StoreBatch next_batch{.pairs = std::move(*spare_buffer_)};
-    next_batch.pairs.clear_contents();
-    batch_.returned_buffer = spare_buffer_;
-    environment_.store.write_batch(
-        std::exchange(batch_, std::move(next_batch)),
-        [this, byte_count, lifetime = std::weak_ptr(lifetime_)] {
-          if (!lifetime.expired()) {
-            is_writing_ = false;
-            unwritten_bytes_.set_byte_count(unwritten_bytes_.get_byte_count() - byte_count);
-            write_full_batch();
-          }
-        });
+  if (!is_batch_full() || std::exchange(is_writing_, true)) {
+    return;
   }
-  environment_.peers.send_message(sender_, reply_);
+  const std::uint64_t byte_count =
+      std::min(batch_.pairs.get_size(), unwritten_bytes_.get_byte_count());
+  StoreBatch next_batch{.pairs = std::move(*spare_buffer_)};
+  next_batch.pairs.clear_contents();
+  batch_.returned_buffer = spare_buffer_;
+  environment_.store.write_batch(
+      std::exchange(batch_, std::move(next_batch)),
+      [this, byte_count, lifetime = std::weak_ptr(lifetime_)] {
+        if (!lifetime.expired()) {
+          is_writing_ = false;
+          unwritten_bytes_.set_byte_count(unwritten_bytes_.get_byte_count() - byte_count);
+          write_full_batch();
+          acknowledge_chunks();
+        }
+      });
+}
+
+void SnapshotReceiver::acknowledge_chunks() {
+  const std::size_t previous_count = unacknowledged_sizes_.size();
+  while (!unacknowledged_sizes_.empty() && !is_batch_full() &&
+         (!is_paced_ ||
+          environment_.snapshot_pacer.take_turn(reply_.shard, unacknowledged_sizes_.front()))) {
+    unacknowledged_sizes_.pop_front();
+  }
+  if (unacknowledged_sizes_.size() < previous_count) {
+    SnapshotReply reply = reply_;
+    reply.sequence -= unacknowledged_sizes_.size();
+    environment_.peers.send_message(sender_, reply);
+  }
 }
 
 }  // namespace tandemkv

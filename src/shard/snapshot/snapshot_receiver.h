@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 
@@ -20,12 +21,16 @@ class SnapshotReceiver {
   [[nodiscard]] std::uint64_t get_transfer_id() const { return reply_.transfer_id; }
   // Returns true after the last chunk.
   bool handle_chunk(const SnapshotChunk& chunk);
+  // As many as the SnapshotPacer allows, and none while one batch is being written and the next is
+  // full.
+  void acknowledge_chunks();
   // The sender has been silent for too long.
   [[nodiscard]] bool has_timed_out() const;
   // Call before the destruction of a receiver, unless the process exits. Spares installed cells.
   void delete_received_cells();
 
  private:
+  [[nodiscard]] bool is_batch_full() const;
   void write_full_batch();
 
   const ShardEnvironment& environment_;
@@ -33,7 +38,9 @@ class SnapshotReceiver {
   ShardState& state_;
   const NodeId sender_;
   const std::string generation_prefix_;
-  SnapshotReply reply_;
+  SnapshotReply reply_;  // Its sequence is that of the last chunk that was taken.
+  std::deque<std::size_t> unacknowledged_sizes_;  // Of the chunks up to that one.
+  bool is_paced_ = true;
   StoreBatch batch_;
   // Of the last written batch. A new one would cost copies as it grows, and a fault for each page.
   const std::shared_ptr<ByteBuffer> spare_buffer_ = std::make_shared<ByteBuffer>();

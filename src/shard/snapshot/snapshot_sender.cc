@@ -14,6 +14,7 @@ namespace {
 
 // With 1, a transfer is bound by the round trip (journal/measurement/multi-machine.md).
 constexpr std::size_t max_window_size = 4;
+constexpr std::size_t max_small_window_size = SnapshotPacer::chunk_divisor * max_window_size;
 
 // Only end_key has a generation prefix. If it is absent, all pairs are copied.
 void copy_pairs_before(std::string_view pairs, const std::optional<std::string>& end_key,
@@ -50,6 +51,21 @@ SnapshotSender::SnapshotSender(const ShardEnvironment& environment, const RaftSt
   environment.checkpoint_signals.request_batch_submission();
 }
 
+bool SnapshotSender::has_small_chunks() const {
+  return !progress_.is_snapshot_urgent(receiver_) &&
+         (SnapshotPacer::is_serving_players(environment_.peers.get_own_state().load) ||
+          SnapshotPacer::is_serving_players(environment_.peers.get_peer(receiver_).load));
+}
+
+std::size_t SnapshotSender::get_chunk_bytes() const {
+  return has_small_chunks() ? environment_.snapshot_pacer.get_small_chunk_bytes()
+                            : environment_.settings.snapshot_chunk_bytes;
+}
+
+bool SnapshotSender::has_enough_chunks() const {
+  return chunks_.size() > std::max(window_size_, max_window_size);
+}
+
 void SnapshotSender::handle_written_cells(std::string_view pairs) {
   if (pairs.empty() || has_failed_ || is_metadata_final_) {
     return;
@@ -64,7 +80,7 @@ void SnapshotSender::handle_written_cells(std::string_view pairs) {
   COVER_BRANCH("snapshot_update_queued");
   const StoreBatchNumber store_batch = environment_.cache_account.open_store_batch;
   if (updates_.empty() || updates_.back().store_batch != store_batch ||
-      updates_.back().pairs.get_size() >= settings.snapshot_chunk_bytes / 2) {
+      updates_.back().pairs.get_size() >= get_chunk_bytes() / 2) {
     updates_.push_back({.store_batch = store_batch});
   }
   ByteBuffer& output = updates_.back().pairs;
@@ -85,11 +101,10 @@ void SnapshotSender::read_next_chunk() {
   }
   const bool may_finish = !next_key_ && !is_receiver_streaming();
   is_metadata_final_ |= may_finish && snapshot_index_ >= scan_base_index_ && is_metadata_usable();
-  while (!updates_.empty() && can_send_update(updates_.front()) &&
-         chunks_.size() <= max_window_size) {
+  while (!updates_.empty() && can_send_update(updates_.front()) && !has_enough_chunks()) {
     ByteBuffer chunk;
     for (; !updates_.empty() && can_send_update(updates_.front()) &&
-           chunk.get_size() <= environment_.settings.snapshot_chunk_bytes / 2;
+           chunk.get_size() <= get_chunk_bytes() / 2;
          updates_.pop_front()) {
       const std::string_view pairs = updates_.front().pairs.get_view();
       update_bytes_ -= pairs.size();
@@ -99,7 +114,7 @@ void SnapshotSender::read_next_chunk() {
       chunks_.push_back(std::move(chunk));
     }
   }
-  if (chunks_.size() > max_window_size) {
+  if (has_enough_chunks()) {
     return;
   }
   if (next_key_) {
@@ -118,7 +133,7 @@ void SnapshotSender::read_cells() {
   cell_read_time_ = environment_.clock.get_time();
   scan_base_index_ = raft_.get_log().get_base_index();
   environment_.store.scan_range(
-      std::move(range), environment_.settings.snapshot_chunk_bytes, nullptr,
+      std::move(range), get_chunk_bytes(), nullptr,
       [this, lifetime = std::weak_ptr(lifetime_)](Result<ScanResult> result) {
         if (lifetime.expired()) {
           return;
@@ -195,7 +210,9 @@ void SnapshotSender::send_chunks() {
   SendWindow& link_window = *environment_.peers.get_peer(receiver_).window;
   while (sent_chunk_count_ < std::min(window_size_, chunks_.size()) &&
          environment_.work_scheduler.may_run(Activity::Snapshot, is_urgent) &&
-         link_window.request_bytes(raft_.get_shard()) > 0) {
+         link_window.request_bytes(raft_.get_shard()) > 0 &&
+         (is_urgent || environment_.snapshot_pacer.take_turn(
+                           raft_.get_shard(), chunks_[sent_chunk_count_].get_size()))) {
     const std::string_view pairs = chunks_[sent_chunk_count_++].get_view();
     const bool is_last = has_last_chunk_ && sent_chunk_count_ == chunks_.size();
     environment_.counters.sent_snapshot_bytes += pairs.size();
@@ -221,7 +238,9 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
   for (; acknowledged_sequence_ < reply.sequence && !chunks_.empty(); ++acknowledged_sequence_) {
     chunks_.pop_front();
     sent_chunk_count_ -= std::min<std::size_t>(sent_chunk_count_, 1);
-    window_size_ = max_window_size;
+    // A window that opened at once would send all of its chunks in one burst.
+    window_size_ =
+        has_small_chunks() ? std::min(window_size_ + 1, max_small_window_size) : max_window_size;
     send_time_ = progress_time_ = environment_.clock.get_time();
   }
   send_chunks();
@@ -273,7 +292,7 @@ bool SnapshotSender::run_timers() {
       (state_.get_checkpoint_index() < std::max(log.get_base_index(), min_index) ||
        log.get_byte_count(state_.get_checkpoint_index(), raft_.get_commit_index()) >
            environment_.settings.retained_log_bytes / 4)) {
-    environment_.checkpoint_signals.request_checkpoint();
+    environment_.checkpoint_signals.request_checkpoint(progress_.is_snapshot_urgent(receiver_));
   }
   if (sent_chunk_count_ > 0 && silence >= environment_.settings.failure_timeout) {
     // The receiver discards the chunks that follow a lost one.

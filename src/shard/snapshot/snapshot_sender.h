@@ -46,6 +46,10 @@ class SnapshotSender {
     StoreBatchNumber store_batch = 0;
   };
 
+  // B9: this node or the receiver serves players, and the transfer is not urgent.
+  [[nodiscard]] bool has_small_chunks() const;
+  [[nodiscard]] std::size_t get_chunk_bytes() const;
+  [[nodiscard]] bool has_enough_chunks() const;
   [[nodiscard]] bool can_send_update(const Update& update) const;
   [[nodiscard]] bool is_receiver_streaming() const;
   [[nodiscard]] LogIndex get_min_snapshot_index() const;

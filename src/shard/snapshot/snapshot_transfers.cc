@@ -43,6 +43,16 @@ void SnapshotTransfers::resume_link(NodeId node) {
   }
 }
 
+// The first sender with a chunk takes the shard's turn, so the order rotates.
+void SnapshotTransfers::resume_senders() {
+  remove_ended_senders();
+  ++resumption_count_;
+  for (std::size_t offset = 0; offset < senders_.size(); ++offset) {
+    const auto index = static_cast<std::ptrdiff_t>((resumption_count_ + offset) % senders_.size());
+    std::next(senders_.begin(), index)->second.send_chunks();
+  }
+}
+
 void SnapshotTransfers::handle_written_cells(std::string_view pairs) {
   for (auto& [node, sender] : senders_) {
     sender.handle_written_cells(pairs);
@@ -147,7 +157,7 @@ void SnapshotTransfers::start_transfer(FollowerLink& link) {
   }
   // A transfer that overlaps the checkpoint starts sooner, but all dirty cells become updates.
   if (!is_urgent && state_.get_checkpoint_index() < *awaited_checkpoint_index_) {
-    environment_.checkpoint_signals.request_checkpoint();
+    environment_.checkpoint_signals.request_checkpoint(/*is_urgent=*/false);
   } else if (WorkScheduler::Permit permit =
                  environment_.work_scheduler.acquire_snapshot_permit(link.node, is_urgent)) {
     link.begin_snapshot();

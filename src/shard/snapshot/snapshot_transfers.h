@@ -24,6 +24,7 @@ class SnapshotTransfers {
   void handle_reply(NodeId sender, const SnapshotReply& reply);
   // As RaftLeader::resume_link.
   void resume_link(NodeId node);
+  void resume_senders();
   // Passes cells that a checkpoint writes to the transfers in progress.
   void handle_written_cells(std::string_view pairs);
   // With is_disputed, this leader's cells may be a wrong version.
@@ -56,6 +57,7 @@ class SnapshotTransfers {
   std::map<NodeId, SnapshotSender> senders_;
   std::map<NodeId, Receiver> receivers_;  // The followers that have needed a snapshot or an offer.
   std::uint64_t last_transfer_id_ = 0;
+  std::size_t resumption_count_ = 0;
   // The commit index when a transfer became necessary. Under load, no checkpoint reaches the
   // current one.
   std::optional<LogIndex> awaited_checkpoint_index_;
