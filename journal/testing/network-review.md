@@ -11,8 +11,9 @@ A model that wrote none of the code read the changes of `src/net/` for 0.4.0, an
 | [One packet crashes a client](../bugs/network/ipv4-packet-crashes-ipv6-client.md) | `datagram_clients` and IPv6 | Reading, then a test |
 | [Silent sockets make a node unstable](../bugs/availability/silent-sockets-make-node-unstable.md) | TLS | Reading, then 70 sockets |
 | [A padded alert gives the wrong error](../bugs/network/record-deleted-at-stream-move.md) | `RecordPadding` | RFC 8446, 5.4 |
+| [A client keeps the dead stream of a preferred leader](../bugs/availability/idle-stream-outlives-its-node.md) | `datagram_clients` | A test that sometimes failed |
 
-None is in a cryptographic construction. Each is at a boundary: to OpenSSL's tables, between two owners of a session, or between two sockets.
+None is in a cryptographic construction. The first three are at a boundary: to OpenSSL's tables, between two owners of a session, or between two sockets.
 The new seeded fuzzers of `TlsFuzzTest` found nothing. In 100 seeds they also missed the deleted record, which needs a read that ends exactly at the forged one.
 
 ## Read without a find

@@ -154,6 +154,8 @@ void ShardRouter::report_silence(ShardId shard) {
 // H10: a node that has returned or joined is soon given leaderships. Its handshakes then precede
 // them, and it can delay them until it has caught up.
 void ShardRouter::connect_future_leaders(ShardId shard) {
+  // Half of the default time for which a node that has crashed gets no leadership.
+  constexpr Duration link_check_interval = std::chrono::seconds(5);
   ShardRoute& route = routes_[to_integer(shard)];
   route.next_connect_time = context_.get_time() + max_lookup_interval;
   for (NodeLink* const voter : route.voters) {
@@ -161,6 +163,11 @@ void ShardRouter::connect_future_leaders(ShardId shard) {
         (voter->failure_count > 0 || std::ranges::count(route.placement, voter) == 0 ||
          voter == route.placement.front())) {
       links_.connect_link(*voter, shard);
+    } else if (voter->is_ready && voter == route.placement.front() && voter != route.leader &&
+               context_.get_time() >= voter->frame_time + link_check_interval &&
+               voter->unanswered_time == Instant::max()) {
+      // Nothing ends an idle connection when its machine loses power, or over UDP its node crashes.
+      links_.send_lookup(*voter, shard);
     }
   }
 }

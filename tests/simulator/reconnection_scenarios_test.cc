@@ -1,5 +1,6 @@
 // H10: a node gets leaderships only once its clients have connected.
 
+#include "simulator/environment/datagram_network.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -53,6 +54,20 @@ TEST_F(ReconnectionScenario, ClientConnectsBeforeTheLeadershipReturns) {
   run_causal_writes(800ms);
   EXPECT_FALSE(node.is_serving(first_shard));
   EXPECT_EQ(*hello_count_, 1);
+}
+
+// The stream is idle at the crash, so only a packet of the client can end it.
+TEST_F(ReconnectionScenario, ClientReplacesIdleStreamAfterCrash) {
+  options_.datagrams = DatagramOptions();
+  options_.settings.leader_return_delay = 1h;
+  SimulatedNode& node = restart_leader(0);
+  run_causal_writes(1s);
+  ASSERT_EQ(*hello_count_, 1);
+  node.stop_process(Failure::ProcessCrash);
+  node.start_process();
+  run_causal_writes(9s);
+  EXPECT_FALSE(node.is_serving(first_shard));
+  EXPECT_EQ(*hello_count_, 2);
 }
 
 TEST_F(ReconnectionScenario, ClientDoesNotRepeatAHandshakeThatWaits) {
