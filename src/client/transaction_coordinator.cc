@@ -14,6 +14,12 @@ constexpr Duration cleanup_timeout = std::chrono::seconds(2);
 constexpr Duration discard_batch_window = std::chrono::milliseconds(20);
 constexpr std::size_t max_discard_batch_size = 1024;
 
+// T7: true if the queued prepare at position has its vote before the next part is sent, and waits
+// without a limit. Without start times no wound ends a deadlock, so all follow the shards' order.
+bool queues_alone(const AttemptHistory& history, std::size_t position) {
+  return position == 0 || history.start_time_us == 0;
+}
+
 }  // namespace
 
 TransactionCoordinator::TransactionCoordinator(ClientContext& context, const ShardRouter& router,
@@ -124,7 +130,8 @@ void TransactionCoordinator::send_next_parts(const TransactionPointer& transacti
   const AttemptPlan& order = transaction->order;
   const std::size_t prepare_count = transaction->parts.size() - (order.has_decider ? 1 : 0);
   std::size_t& sent_count = transaction->sent_count;
-  const bool is_alone = sent_count == 0 && order.queued_count > 0;
+  const bool is_alone =
+      sent_count < order.queued_count && queues_alone(transaction->history, sent_count);
   do {
     send_part(transaction, sent_count++);
   } while (!is_alone && sent_count < prepare_count);
@@ -158,7 +165,9 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
     request.transactions = transaction->listed_parts;
     request.waits_for_lock = position < order.queued_count;
   }
-  request.max_lock_wait_ms = request.waits_for_lock && position > 0 ? order.max_lock_wait_ms : 0;
+  const bool has_wait_limit =
+      transaction->is_decider(index) ? position > 0 : !queues_alone(transaction->history, position);
+  request.max_lock_wait_ms = request.waits_for_lock && has_wait_limit ? order.max_lock_wait_ms : 0;
   if (transaction->prepares_key() && index != 0 && transaction->is_decisive(index)) {
     COVER_BRANCH("I5_outcome_shared");
     // The part fails with larger votes, which might not fit in its frame. Each parallel prepare

@@ -10,8 +10,8 @@ namespace {
 
 class LockOrderScenario : public ScenarioTest {
  protected:
-  void start_sessions() {
-    options_.shard_count = 3;
+  void start_sessions(std::uint32_t shard_count = 3) {
+    options_.shard_count = shard_count;
     start_cluster();
     for (TestSession* session : {&older_, &younger_}) {
       SimulatedClient* const client = open_session().client;
@@ -348,6 +348,27 @@ TEST_F(LockOrderScenario, TransactionsWaitInShardOrderBelowClusterVersion4) {
   }
   EXPECT_EQ(*new_field_count, 0);
   EXPECT_EQ(*unordered_wait_count, 0);
+}
+
+TEST_F(LockOrderScenario, QueuesForSeveralRecordsWithoutDeadlockBelowClusterVersion4) {
+  options_.cluster_version = min_cluster_version;
+  start_sessions(/*shard_count=*/5);
+  // The transactions of each client begin with three different records.
+  const auto make_request = [&](int number) {
+    Request request;
+    for (std::uint32_t shard = number % 3; shard < options_.shard_count; ++shard) {
+      request.increment_field(get_key(ShardId{shard}), "count", 1);
+    }
+    return request;
+  };
+  run_trades(24, make_request);
+  run_trades(24, make_request);
+  run_for(10ms);
+  const auto abort_count = count_requests(RequestKind::AbortTransaction);
+
+  run_trades(24, make_request);
+
+  EXPECT_EQ(*abort_count, 0);
 }
 
 // A client of release 0.3.3 queues for that record in its next attempts.
