@@ -500,11 +500,12 @@ TEST_F(ContentionScenario, TakesNoLockForQueuedPrepareOfAbortedTransaction) {
     const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
     run_rivals(1, make_request);
     const auto abort_count = count_requests(RequestKind::AbortTransaction);
-    EXPECT_FALSE(
-        execute_request(
-            {clients_[0], clients_[0]->open_unrecorded_session()},
-            Request(sale).set_decider(round < 4 ? get_key(second_shard) : "").set_timeout(2ms))
-            .is_ok());
+    // The client would ignore the name of a decider that is contended too.
+    Request request =
+        round < 4 ? make_sale({first_shard, third_shard}).set_decider(get_key(third_shard)) : sale;
+    EXPECT_FALSE(execute_request({clients_[0], clients_[0]->open_unrecorded_session()},
+                                 request.set_timeout(2ms))
+                     .is_ok());
     run_for(1ms);
     get_network().remove_filter(filter);
     run_rivals(3, make_request);
