@@ -104,6 +104,16 @@ bool extend_reserve(int file, std::uint64_t old_size, std::uint64_t new_size) {
   return ::fdatasync(file) == 0;
 }
 
+// Frees one step of the bytes beyond target_bytes, and updates byte_count.
+void shrink_reserve(const FileDescriptor& file, std::uint64_t& byte_count,
+                    std::uint64_t target_bytes) {
+  const std::uint64_t new_count =
+      byte_count - std::min<std::uint64_t>(byte_count - target_bytes, max_freed_bytes);
+  if (::ftruncate(file.get_number(), static_cast<off_t>(new_count)) == 0) {
+    byte_count = new_count;
+  }
+}
+
 // A directory that does not exist yet will be on the device of its parent.
 dev_t get_device(const fs::path& directory) {
   struct stat attributes = {};
@@ -219,6 +229,11 @@ void DiskSpace::resize_reserve(std::uint64_t available_bytes) {
   if (available_bytes < release_step_bytes || lacks_inodes(directory_)) {
     record_exhaustion();
   }
+  // The WAL for which refill_reserve took this space is gone. Without the surplus, a disk whose
+  // other files stay could never leave its exhaustion.
+  if (is_exhausted_ && reserve_bytes_ > max_reserve_bytes_ + 2 * mebibyte) {
+    shrink_reserve(reserve_file_, reserve_bytes_, max_reserve_bytes_);
+  }
   const std::uint64_t missing_bytes =
       target_reserve_bytes_ - std::min(target_reserve_bytes_, reserve_bytes_);
   if (available_bytes < missing_bytes + 2 * mebibyte ||
@@ -231,10 +246,7 @@ void DiskSpace::resize_reserve(std::uint64_t available_bytes) {
       extend_reserve(file, reserve_bytes_, target_reserve_bytes_)) {
     reserve_bytes_ = target_reserve_bytes_;
   } else if (reserve_bytes_ > target_reserve_bytes_ / 8 * 9) {
-    const std::uint64_t byte_count =
-        std::max(target_reserve_bytes_, reserve_bytes_ - max_freed_bytes);
-    reserve_bytes_ =
-        ::ftruncate(file, static_cast<off_t>(byte_count)) == 0 ? byte_count : reserve_bytes_;
+    shrink_reserve(reserve_file_, reserve_bytes_, target_reserve_bytes_);
   }
 }
 

@@ -416,3 +416,16 @@ def test_reserve_takes_space_of_retained_wal_before_another_program(tmp_path):
 
         wait_until(lambda: cluster.fill_disk(1) or count_bytes("reserve") >= 4 * MEBIBYTE, 20)
         check_records(cluster, keys)
+
+
+def test_reserve_returns_space_of_wal_that_no_checkpoint_needs(tmp_path):
+    with run_small_cluster(tmp_path, [DISK_BYTES]) as cluster:
+        cluster.signal_nodes(signal.SIGKILL)
+        # The state after the reserve has taken a deleted WAL's space on a full disk.
+        with (cluster.get_disk(1) / "reserve").open("r+b") as reserve:
+            os.posix_fallocate(reserve.fileno(), 0, 96 * MEBIBYTE)
+        cluster.fill_disk(1)
+        cluster.start_nodes()
+
+        wait_until(lambda: cluster.get_disk_problem(1) == "", 20)
+        assert len(write_records(cluster, "first", 10)) == 10

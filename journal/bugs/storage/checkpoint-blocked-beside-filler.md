@@ -24,4 +24,7 @@ On the full disk the node deleted 37 MiB of them, which was more than its checkp
 
 `test_reserve_takes_space_of_retained_wal_before_another_program` failed 8 of 8 runs before that change, and none of 16 after it.
 
+That change had a flaw, found by a model-labelled review. The reserve shrank only after the exhaustion had ended, which needs free space. If it had taken all space of a WAL that then no longer counted, and the other files stayed, the node stayed full.
+It now returns whatever exceeds the present WAL's size. `test_reserve_returns_space_of_wal_that_no_checkpoint_needs` constructs that state, in which a node with 96 MiB in its reserve took no data. No run had reached it by itself.
+
 A checkpoint that is larger than the reserve and the retained WAL together still waits until the other program's files are removed.
