@@ -1,7 +1,7 @@
 # Where the time goes
 
 `bench/scripts/scale_run.py --workload scale_limits` offers the deployment's workload, with keys and deadlines, at a quarter, half and all of its rate. `scale_report.py` prints the tables from each machine's counters.
-The machines are [VMs whose network is a tunnel](../../docs/scale.md#hardware) with one thread on the same cores. TLS is off. Each table is of one run.
+The machines are [VMs whose network is a tunnel](../../docs/scale.md#hardware) with one thread on the same cores. Each table is of one run.
 
 ## Questions for separate machines
 
@@ -12,7 +12,7 @@ One machine cannot offer the full load of 900,000 operations/s from 5,000 client
 
 ## Before the speed work: `b1efcafe`
 
-400 shards, 2 million sessions, 5,000 clients and 2.4 million accounts (72 GB, not the deployment's 3 TB), on 100 servers of 5 cores with two nodes each, and 64 generators of 4 cores.
+400 shards, 2 million sessions, 5,000 clients and 2.4 million accounts (72 GB, not the deployment's 3 TB), on 100 servers of 5 cores with two nodes each, and 64 generators of 4 cores. TLS is off.
 **The run was cut off as the full rate began,** by a timeout that I had sized from a rehearsal whose load took 29 s. So it has no latencies of requests and no audit. Start such runs in the background, without a timeout.
 
 | Step | Limit | Seconds until 50%; 90%; all machines ended it | Why the last were last |
@@ -38,14 +38,59 @@ The same build with a sixteenth of the shards, sessions and rate, but all 5,000 
 | 32,000 | 6.0; timeouts | 17; timeouts | 3.8; 8.6 | 5.2 | 126,110, while one generator lost half of its time to its host. Its echo probe timed out too |
 | 65,000 | 6.5; 26 | 21; 75 | 5.8; 19 | 3.1 | 578, in the 12 s after that |
 
-## What follows
+### What follows
 
 - **The machines send; they hardly compute.** Our own code takes a tenth of the servers' busy time. So fewer packets come before fewer instructions.
 - **Packets between nodes grow with the cluster:** 20 per operation on 200 nodes, which already fills the tunnel, as the equal count at twice the rate shows. The suspect is the round of heartbeats to about 26 peers that each key and deadline starts.
 - **A strong write takes three round trips,** for the same reason.
 - The tail is set by machines that lose time to their hosts. 69 times a node gave up its leaderships for that reason.
 
-## The next questions
+### The next questions
 
 3. Does the datagram path win on separate machines too, with TLS and an MTU of 1,500? Loopback overstates the cost of TCP's acknowledgements. Nine machines answer this.
 4. Did keys and deadlines cause the 20 packets per operation, and what limits the full load without their rounds? Only the full size shows that.
+
+## TCP against datagrams: `540f3209`
+
+The sixteenth of the cluster on 5 servers and 3 generators of 6 cores, with TLS, an MTU of 1,500 and stored accounts of 5 KB. Runs alternated, with 20 s at 65,000 operations/s after 16 s at half of that. Every audit passed.
+
+| | Causal p50; p99, ms | Strong p50 | Echo p50; p99 | Failed, of 1.3 million | A generator's sent packets/s |
+|---|---|---|---|---|---|
+| Datagrams | 6.1; 164 | 14 | 4.9; 54 | 0 | 42,000 |
+| | 5.5; 236 | 11 | 4.4; 19 | 0 | 41,000 |
+| | 6.8; 1,344 | 15 | 4.5; 32 | 19,604 | 42,000 |
+| TCP | 11; timeouts | 19 | 6.7; 27 | 341,609 | 62,000 |
+| | 12; timeouts | 20 | 6.9; 51 | 356,176 | 62,000 |
+| | 12; timeouts | 21 | 6.8; 178 | 335,876 | 64,000 |
+
+**Datagrams win all three pairs.** One generator was 83 to 90% busy in every TCP run, so the clients' side may be what failed. TLS handshakes that were still queued when the window began are not excluded. In each datagram run, a machine lost about 30% of its time to its host.
+
+## After keys, deadlines and datagrams: `a514bb50`
+
+The machines, shards, sessions and clients of the first table, but with TLS and datagrams. The stored accounts have 5 KB, to shorten the load; saves keep their size. The hosts stole twice as much time as in the first run. The audit passed.
+
+| Step | Limit | Seconds until 50%; 90%; all machines ended it | Why the last were last |
+|---|---|---|---|
+| Create the cluster | Under 1 s | 7.2; 7.3; 8.4 | All took that long; handshakes are the suspect |
+| Load the accounts, from the start | About 7 s after the creation, at 84 MB/s | 17; 18; 21 | Slower machines: two of the last three lost 58 and 64% to their hosts |
+| Audit, from the run's end | | 14; 15; 18 | Slower machines: two of the last three lost 38 and 49% during the run |
+
+| Mean of the machines, % of their cores | Own code | Own system calls | Tunnel and kernel | Stolen | Idle with disk I/O | Idle | Sent packets/s; per operation | Busy: 50%; 90%; highest |
+|---|---|---|---|---|---|---|---|---|
+| Servers, load, up to the 90% | 5 | 9 | 24 | 19 | 6 | 36 | 14,200 | 56; 81; 87 |
+| Servers, 225,000 operations/s | 6 | 7 | 23 | 19 | 9 | 35 | 17,300; **7.7** | 54; 72; 80 |
+| Servers, 450,000 | 9 | 8 | 26 | 19 | 9 | 29 | 23,300; 5.2 | 62; 73; 83 |
+| Servers, 900,000 | 13 | 9 | 30 | 14 | 7 | 27 | 33,000; 3.7 | 63; 76; 85 |
+| Generators, 900,000 | 15 | 8 | 31 | 12 | 0 | 33 | 32,100; 2.3 | 64; 83; 88 |
+
+| Operations/s | Causal p50; p99, ms | Strong | The limit: the median echo probe | Failed |
+|---|---|---|---|---|
+| 225,000 | 5.6; 191 | 18; 467 | 4.4; 83 | 0.14% |
+| 450,000 | 9.0; timeouts | 22; timeouts | 7.8; 101 | 1.4% |
+| 900,000 | 18; timeouts | 38; timeouts | 14; 162 | **4.8%** |
+
+- **The typical causal request is within 1.35 times the limit, and the tail is far from it.** A typical strong request takes 2.8 to 4 times the probe: only 52% of the writes were fast, and the slowest node's sync had a p99 of 98 ms.
+- **Packets per operation fell from 20 to 7.7** at the same rate. The run does not separate the shares of keys, deadlines, links and datagrams. At the full rate they are still 2.8 times the limit of 1.3.
+- **The last machines were slow, and had no more work.** Ten servers and six generators lost over 30% to their hosts at the full rate, and the three busiest servers about 60%. There were 625 changes of leader. 72% of all failures were `overloaded`, and the longest outage of a shard for one thread was 28 s.
+- Every shard had a p99 above 1 s, and the generators' own delay had a p99 of 1.8 s. So starved generators probably caused most failures; the report does not count them by generator. **The next run must,** and must move load off such generators.
+- Unexplained: 2,000 certificate handshakes per node, although clients have tickets. The script's polling commands are one source.
