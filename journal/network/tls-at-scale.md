@@ -79,7 +79,15 @@ A client reconnects at its next request, so about 1% have not tried yet after 5 
 | 20,000, UDP | SIGTERM | 19,769 | 6 s | 0 |
 
 A connection with a ticket costs the node about 0.4 ms over TCP and 0.2 ms over UDP. In the last run, most clients ended on TCP. Opens arrive faster than the loop's key exchanges, and a client falls back after 1 s.
-The node then still accepts the abandoned Opens, which probably fill its table of half-open streams. Dropping old Opens, and a longer wait at a node that is known to queue them, are not built.
+The node then still accepted the abandoned Opens, which held its table of half-open streams for 10 s. It now refuses an Open that has waited for 700 ms. With 20,000 clients and SIGTERM, none of these runs failed a request:
+
+| Node | Streams after 8 s | Connections after 4 s | CPU time after 8 s | Causal p99 | Generator's delay, p99 |
+|---|---|---|---|---|---|
+| Accepts every queued Open | 6,931, unchanged since 2 s, and probably 4,096 of them half-open | 14,737 | 11.2 s | 65 ms | 18 ms |
+| Refuses old ones | 8,485 | 19,437 | 7.6 s | 20 ms | 1 ms |
+| The same, again | 8,425 | 18,703 | 9.6 s | 123 ms | 32 ms |
+
+The machine was shared, so the latencies follow the generator's delay. 58% of the clients still end on TCP. A longer wait at a node that says that it has queued an Open, or a move from TCP back to a stream, is not built.
 
 In the dense shape at 60,000 operations/s over TCP, without polling, an operation took 60.9 us of CPU time with TLS and 58.3 without (one run each, 0.96).
 With datagrams at 90,000 operations/s, libcrypto had 4.1% of the profile. The highest rate within the latency limits was not searched.

@@ -229,6 +229,24 @@ TEST_P(DatagramStreamScenario, RefusesOpensBeyondHalfOpenLimit) {
   EXPECT_EQ(node_.endpoint.get_counters().stream_count, DatagramEndpoint::max_half_open_count);
 }
 
+TEST(DatagramQueueScenario, RefusesOpensThatTheirClientsAreAboutToAbandon) {
+  DatagramPair pair(1, /*is_authenticated=*/true);
+  for (int count = 0; count < 10; ++count) {
+    pair.start_opening();
+  }
+  pair.deliver_packets(pair.client);
+  ASSERT_EQ(pair.node.endpoint.get_request_count(), 9);
+  pair.time += 600ms;
+  pair.node.finish_iteration();
+  EXPECT_EQ(pair.node.endpoint.get_request_count(), 8);
+  pair.time += 300ms;
+  pair.node.finish_iteration();
+  EXPECT_EQ(pair.node.endpoint.get_request_count(), 0);
+  EXPECT_EQ(pair.node.endpoint.get_counters().stream_count, 2);
+  pair.deliver_packets(pair.node);
+  EXPECT_EQ(pair.client.end, StreamEnd::Reset);
+}
+
 TEST_P(DatagramStreamScenario, KeepsStreamOfStalledClientAndEndsThatOfVanishedOne) {
   open_stream();
   const auto run_node_alone = [&](Duration duration) {

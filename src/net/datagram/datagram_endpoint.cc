@@ -13,6 +13,9 @@ namespace {
 // Leaves 42 random bits in an id. No process has the memory for the connections of more streams.
 constexpr std::uint64_t max_stream_count = 1 << 22;
 constexpr Duration first_open_delay = std::chrono::milliseconds(20);
+// A client that reconnects waits for 1 s. The key exchange for an Open that it has abandoned would
+// be wasted, and its stream would count against max_half_open_count for half_open_timeout.
+constexpr Duration max_queue_delay = std::chrono::milliseconds(700);
 
 std::uint32_t get_stream_index(StreamId id) { return to_integer(id) % max_stream_count; }
 
@@ -390,9 +393,18 @@ bool DatagramEndpoint::handle_open(const DatagramAddress& address, StreamId remo
 
 // A handshake takes a fifth of a millisecond, so a burst of them must not hold the loop.
 void DatagramEndpoint::accept_requested_stream() {
+  const auto refuse_request = [this](Slot& slot) {
+    ++context_.counters.rejected_packet_count;
+    send_reset(slot.stream.get_address(), slot.stream.get_remote_id(), StreamId::None);
+    free_slot(slot);
+  };
   Slot* slot = nullptr;
   for (; slot == nullptr && !requested_ids_.empty(); requested_ids_.pop_front()) {
     slot = find_slot(requested_ids_.front());
+    if (slot != nullptr && slot->handshake->deadline - half_open_timeout + max_queue_delay <
+                               context_.clock.get_time()) {
+      refuse_request(*std::exchange(slot, nullptr));
+    }
   }
   if (slot == nullptr) {
     return;
@@ -401,9 +413,7 @@ void DatagramEndpoint::accept_requested_stream() {
   std::optional<StreamAuthenticator::Acceptance> acceptance =
       authenticator_->accept_handshake(to_integer(remote_id), slot->handshake->payload);
   if (!acceptance) {
-    ++context_.counters.rejected_packet_count;
-    send_reset(slot->stream.get_address(), remote_id, StreamId::None);
-    free_slot(*slot);
+    refuse_request(*slot);
     return;
   }
   slot->state = State::Accepted;
