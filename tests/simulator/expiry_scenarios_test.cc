@@ -625,47 +625,6 @@ TEST_F(ExpiryScenario, TakesClientIdsFromClusterTime) {
   EXPECT_EQ(*wrong_id_count, 0);
 }
 
-class ExpiryBatchScenario : public ExpiryScenario {
- protected:
-  static constexpr std::uint64_t record_count = 320;
-
-  // Returns the number of entries that the background expiry of record_count records takes.
-  LogIndex count_expiry_entries() {
-    options_.settings.checkpoint_interval = 1s;
-    start_cluster();
-    const TestSession session = open_session();
-    Request write;
-    Request read;
-    for (std::uint64_t index = 0; index < record_count; ++index) {
-      const std::string key = fmt::format("offer:{}", index);
-      write.set_field(key, "owner", "seller").set_expiry(key, 3s);
-      read.require_no_record(key);
-    }
-    EXPECT_TRUE(execute_request(session, write).is_ok());
-    const SimulatedNode& leader = wait_for_leader();
-    const Log& log = leader.find_replica(first_shard)->get_raft_state().get_log();
-    run_for(2s);
-    const LogIndex first_index = log.get_last_index();
-    run_for(3s);
-    EXPECT_EQ(leader.get_counters().expired_records, record_count);
-    const LogIndex entry_count = log.get_last_index() - first_index;
-
-    replace_leader();
-    EXPECT_TRUE(execute_request(session, read).is_ok());
-    EXPECT_EQ(wait_for_leader().get_counters().expired_records, 0);
-    return entry_count;
-  }
-};
-
-TEST_F(ExpiryBatchScenario, DeletesManyRecordsPerEntry) {
-  EXPECT_LE(count_expiry_entries(), record_count / 8);
-}
-
-TEST_F(ExpiryBatchScenario, DeletesOneRecordPerEntryBelowClusterVersion4) {
-  options_.cluster_version = min_cluster_version;
-  EXPECT_GE(count_expiry_entries(), record_count);
-}
-
 TEST_F(ExpiryScenario, DeletionKeepsUpWithCreationOnEveryShard) {
   constexpr std::uint64_t records_per_second = 36'000;
   constexpr std::uint64_t request_size = 45;

@@ -12,12 +12,6 @@
 #include "shard/request/transaction_parts.h"
 
 namespace tandemkv {
-namespace {
-
-// X4: an entry costs each replica more than the deletion of a small record does.
-constexpr std::size_t max_expiry_batch_bytes = 4 * kibibyte;
-
-}  // namespace
 
 Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, RaftLeader& leader,
                    const ShardState& state, const CellIntegrity& integrity)
@@ -294,7 +288,7 @@ bool Executor::is_expired(const Record& record) const {
           find_lock(record) == nullptr);
 }
 
-ExpiryStep Executor::expire_record(Record& record, bool may_batch) {
+ExpiryStep Executor::expire_record(Record& record) {
   const auto item = unfinished_expiries_.try_emplace(std::string(record.get_key())).first;
   ExpiryProgress& progress = item->second;
   if (progress.step_index > raft_.get_commit_index() ||
@@ -311,19 +305,9 @@ ExpiryStep Executor::expire_record(Record& record, bool may_batch) {
     step.missing_cells = {workspace.get_missing_cells()};
     return step;
   }
-  const std::string_view effects = workspace.get_effects();
-  const bool is_continued = get_deadline(record) == removal_deadline;
-  if (may_batch && step.is_last && !is_continued && effects.size() <= max_expiry_batch_bytes &&
-      environment_.has_cluster_version(4)) {
-    if (expiry_batch_.get_size() + effects.size() > max_expiry_batch_bytes) {
-      append_expiry_batch();
-    }
-    expiry_batch_.append_bytes(effects);
-  } else {
-    append_entry({.kind = EntryKind::ExpireRecord,
-                  .detail = is_continued ? continued_removal_detail : "",
-                  .effects = effects});
-  }
+  append_entry({.kind = EntryKind::ExpireRecord,
+                .detail = get_deadline(record) == removal_deadline ? continued_removal_detail : "",
+                .effects = workspace.get_effects()});
   if (step.is_last) {
     COVER_BRANCH("record_expired");
     ++environment_.counters.expired_records;
@@ -333,13 +317,6 @@ ExpiryStep Executor::expire_record(Record& record, bool may_batch) {
     progress = {std::move(next_name), log_.get_last_index(), step.work};
   }
   return step;
-}
-
-void Executor::append_expiry_batch() {
-  if (!expiry_batch_.is_empty()) {
-    append_entry({.kind = EntryKind::ExpireRecord, .effects = expiry_batch_.get_view()});
-    expiry_batch_.clear_contents();
-  }
 }
 
 }  // namespace tandemkv

@@ -118,10 +118,7 @@ class Executor {
   [[nodiscard]] bool is_expired(const Record& record) const;
   // Appends the next step of an expired record's deletion, unless the previous step is pending, or
   // the write rate delays it (B8). The caller tries again after each commit and tick.
-  // With may_batch, the deletion of a small record is left to append_expiry_batch, which the caller
-  // must call before any other use of the record.
-  [[nodiscard]] ExpiryStep expire_record(Record& record, bool may_batch = false);
-  void append_expiry_batch();
+  [[nodiscard]] ExpiryStep expire_record(Record& record);
 
  private:
   struct ExpiryProgress {
@@ -153,7 +150,6 @@ class Executor {
   Reservation client_table_;                                   // Of latest_.
   std::deque<std::pair<Instant, ClientId>> closed_clients_;    // Sorted by the time of closing.
   std::map<std::string, ExpiryProgress> unfinished_expiries_;  // By key.
-  ByteBuffer expiry_batch_;                                    // Effects.
   UnassignedKeys unassigned_keys_{environment_.cluster_clock};
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -27,7 +27,7 @@ enum class EntryKind : std::uint8_t {
   // These have none.
   Decision = 5,            // DecisionDetail. A commit has the prepared effects.
   DiscardResults = 6,      // A vector of the deciders' RequestIds.
-  ExpireRecord = 7,        // Empty, or continued_removal_detail. Of one or more records.
+  ExpireRecord = 7,        // Empty, or continued_removal_detail.
   ExpireClients = 8,       // ClientExpiryDetail.
   View = view_entry_kind,  // View.
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.

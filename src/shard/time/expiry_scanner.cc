@@ -180,9 +180,6 @@ std::size_t ExpiryScanner::load_next_records() {
   for (; !expired_keys_.empty() && records.size() < max_load_count; expired_keys_.pop_back()) {
     Record& record = cache.get_record(expired_keys_.back());
     work += cell_write_work;
-    if (std::ranges::count(records, &record) > 0) {
-      continue;  // A check and the scan have both named it. One entry must not delete it twice.
-    }
     if (!cache.is_loaded(record, deadline_cell_name) || executor_.is_expired(record)) {
       records.push_back(&record);
     } else {
@@ -218,7 +215,6 @@ void ExpiryScanner::load_records(const std::vector<Record*>& records, std::vecto
 std::size_t ExpiryScanner::expire_records(std::size_t max_work) {
   std::size_t work = 0;
   std::vector<CellLoad> loads;
-  std::vector<Record*> deleted_records;
   std::erase_if(expired_records_, [&](Record* record) {
     if (work >= max_work) {
       return false;
@@ -228,18 +224,14 @@ std::size_t ExpiryScanner::expire_records(std::size_t max_work) {
       return true;
     }
     COVER_BRANCH("record_expired_in_background");
-    const ExpiryStep step = executor_.expire_record(*record, /*may_batch=*/true);
+    const ExpiryStep step = executor_.expire_record(*record);
     work += step.work > 0 ? attempt_work + step.work : 0;
     loads.insert(loads.end(), step.missing_cells.begin(), step.missing_cells.end());
     if (step.is_last) {
-      deleted_records.push_back(record);
+      finish_check(*record);
     }
     return step.is_last;
   });
-  executor_.append_expiry_batch();
-  for (const Record* record : deleted_records) {
-    finish_check(*record);
-  }
   if (!loads.empty()) {
     load_records(std::exchange(expired_records_, {}), std::move(loads));
   } else if (expired_records_.empty()) {
