@@ -70,6 +70,8 @@ alone is noticed. Both must be behind, which is the exception that the impossibi
 | The machine's id in the Hello (the design) | Needs state per connection in the shards. Three bytes beside the bound need none, and only a client with an anchor sends them |
 | Renew by an ordinary request, with a round | 2,000 clients would cause 1,000 rounds a second, and the wait would count as the node's input queue. `ReadTime` waits for the periodic heartbeats instead: two packets per client in 2 s |
 
+A leader with both faults in one wait still gave [an early anchor](../bugs/clocks/early-anchor-hides-suspension.md), which the client now ignores.
+
 A client that never meets a deadline gets no anchor, and sends nothing new.
 
 ## X5 with stamps: not adopted
@@ -172,5 +174,5 @@ A key with a small result takes 120 to 220 bytes in each replica's store, depend
 on average. A day of 36,000 keys a second is 3.1 billion keys, or about 470 GB per copy: 1.2 GB and 12 MB of filters for each replica of 400 shards.
 
 Five nodes on 8 cores, which each hold every shard, took 36,000 new keys a second with no failure. With a lifetime of 20 s they expired 1.62
-million keys in a run of 70 s, but refused 7% of the requests: a deletion is an entry of its own. That is 200 times the keys
-per machine of the deployment. Deleting several keys in one entry is the next step if it matters.
+million keys in a run of 70 s, but refused 7% of the requests. That is 200 times the keys
+per machine of the deployment. [key-expiry-at-volume](key-expiry-at-volume.md) has the cause.
