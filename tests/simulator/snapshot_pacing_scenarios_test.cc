@@ -98,5 +98,33 @@ TEST_F(SnapshotPacingScenario, IdleReceiverTakesTheFullRateOfEachSender) {
   EXPECT_LT(measure_transfers(/*has_players=*/false).duration, 1250ms);
 }
 
+TEST_F(SnapshotPacingScenario, ServingSenderWritesItsCheckpointInSmallSteps) {
+  constexpr int record_count = 20'000;
+  options_.shard_count = 1;
+  options_.settings.retained_log_bytes = 256 * kibibyte;
+  start_cluster();
+  SimulatedClient& client = *open_session().client;
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& follower = *get_followers().front();
+  follower.stop_process(Failure::ProcessCrash);
+  for (int index = 0; index < record_count; ++index) {
+    client.submit_request(client.open_unrecorded_session(),
+                          Request(Consistency::Causal).set_field(std::to_string(index), "x", "1"),
+                          [](const Reply&) {});
+    run_for(50us);
+  }
+  run_for(100ms);
+  follower.start_process();
+  wait_until("the leader needs a checkpoint for the snapshot", [&] {
+    const RaftLeader& raft = *leader.get_node().find_replica(first_shard)->get_raft_leader();
+    return raft.get_progress().find_link(follower.get_id())->needs_snapshot();
+  });
+
+  run_for(150ms);  // The steps take 160 ms.
+  EXPECT_EQ(count_sent_bytes(), 0);
+  wait_until("the snapshot is installed",
+             [&] { return follower.get_counters().installed_snapshots > 0; });
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator
