@@ -70,7 +70,7 @@ On an idle VM, against the parent of `de24c20d`, whose loops are not pinned on f
 | Saves of 30 KB far beyond capacity, tmpfs: completed per second | 4,417; 5,618; 6,043 | **3,759; 5,512; 5,309** |
 
 **On the shared disk it gains nothing, and loses near saturation.** The suspected cause is that one loop is pinned to the core that takes the interrupts and the kworkers of all five WALs, about 6,800 syncs per second,
-where unpinned loops took turns. That is not verified. Machines with their own disks would not have it. The next steps are to run without that core, to make fewer syncs ([wal-io](wal-io.md)), and to unpin all loops when one core is that unequal.
+where unpinned loops took turns. [Later runs](../measurement/capacity.md) confirmed that this core is saturated. Machines with their own disks would not have it. The next steps are to run without that core, to make fewer syncs ([wal-io](wal-io.md)), and to unpin all loops when one core is that unequal.
 
 **Overloaded saves are 2 to 15% slower.** The cores are 4.8 to 4.9 busy instead of 5.0, and a loop that never waits for the store sends more packets per save. A cap of a third with short slices lost 14 to 16%, on a busy VM.
 

@@ -1,0 +1,69 @@
+# The dense shape's capacity on one disk
+
+Model-labelled. Idle 32-vCPU VMs (AMD EPYC), whose one virtual disk interrupts the last core. Five nodes, 40 shards, 2,000 clients, by `reference_run.py`.
+Each figure is **one** run. Latencies are the causal and the strong p99 in ms, whose limits are 1 and 5. The release's figures are in [reference-run](reference-run.md).
+
+## Searches
+
+`1cf1b36e`, in steps of 3 s. They contain no checkpoint, so they are upper bounds. Rates are operations/s per core.
+
+| Workload | Clients | Cores | Highest step within the limits | Next step, or the lowest |
+|---|---|---|---|---|
+| `peak.toml` | Datagrams | 6 | 24,000, the last step: 0.63; 2.9 | |
+| | The same, `f8ce2ce6` | 6 | 27,269: 0.64; 4.2 | 30,984: 0.97; 6.3 |
+| | TCP | 6 | 13,324: 0.88; 2.9 | 16,212: 1.07; 3.8 |
+| `peak_recipes.toml` | Datagrams | 5 | None | 9,000: 1.09; 4.3 |
+| | Datagrams | 6 | 19,725: 0.61; 4.9 | 24,000: 0.94; 6.4 |
+| | TCP | 6 | 10,951: 0.96; 4.9 | 13,324: 1.07; 5.6 |
+
+## Why five cores miss
+
+`peak.toml` at 70,000 operations/s with datagrams, for 12 s. The control confines the run to cores without the disk's interrupt, so the disk's work is not counted in it. It is no result.
+
+| Five cores | p99 | Idle | Soft interrupts | Kernel workers | Loop |
+|---|---|---|---|---|---|
+| With the interrupt's core: that core | 1.20; 3.6 | **5%** | **37%** | **9%** | 74% |
+| The other four | | 22 to 23% | 14 to 15% | Up to 2% | 56 to 57% |
+| Control: all five | 0.45; 2.4 | 22 to 24% | 15 to 17% | Under 1.5% | 56 to 59% |
+
+The completions of 7,700 syncs per second of all five nodes take 31% of one core, and the loop on that core is saturated. A trace of the scheduler showed no other cause:
+waits of a loop above 0.4 ms took at most 0.13% of the time, so the WAL's thread on the loop's core is not it. **This is not fixed.** With six cores the nodes leave that core to their other threads by themselves.
+Five machines with a disk each would have a fifth of this work on each core. A write per strong request was not tested as a cause; the nodes made 1,400 to 1,500 writes per second each, and about 1,000 at higher rates.
+
+## Full runs
+
+`f8ce2ce6`, six cores, datagrams, 180 s, with `perf` sampling at 500 Hz. Every node finished at least nine checkpoints, no operation failed, and the audits passed. **Both missed.**
+
+| Workload | Per core | p99 | Intervals of 100 ms above the causal limit, % per 15 s | Loop; WAL; batches; merges, µs/operation |
+|---|---|---|---|---|
+| `peak.toml` | 24,500 | **1.20**; 4.7 | 6 46 17 27 43 58 45 54 65 75 64 52 | 28.2; 3.6; 2.0; 0.8 |
+| `peak_recipes.toml` | 18,000 | **1.46; 7.0** | 16 45 27 39 39 40 59 50 59 61 65 57 | 37.4; 5.1; 2.9; 1.0 |
+
+The guess that merges alone cause the misses was wrong: they begin with the first checkpoints. Around intervals with a causal p99 above 1.5 ms, the samples exceeded their mean by these factors:
+
+| Samples of | `peak.toml` | `peak_recipes.toml` |
+|---|---|---|
+| `ClientTable::encode_clients`, on the loop | 1.7 | 1.8 |
+| The merge thread | 1.3 | 1.3 |
+| The batch thread | 1.15 | 1.2 |
+
+- By its samples, the capture of one replica encodes 2,000 clients for 1.1 to 1.7 ms in one step of the loop. The cluster makes ten captures per second, so they alone delay about 0.3% of the requests, of the 1% that a p99 allows.
+  Copying the table at the capture, and encoding the copy in the batch thread, would remove that. It is not built.
+- The worst causal intervals, of 7 to 14 ms, mostly coincide with batches and merges. One had 21 ms of additional `memmove` in the batch thread. A batch that is submitted before `reserve_batch` grows its buffer there by doubling, without a yield point. That is the suspect, and is not verified.
+- The worst strong interval, of 229 ms, had idle cores, so it was probably a stall of the disk.
+
+## Where the store's threads run on six cores
+
+They may use their loop's core and the sixth one, which also has the WAL threads and the disk's kernel workers. `f8ce2ce6` with temporary switches, `peak_recipes.toml`, datagrams, 48 s: one checkpoint and almost no merge.
+
+| Variant, in the order of the runs | Per core | p99 | p99.9 |
+|---|---|---|---|
+| Unchanged | 17,000 | 0.74; **5.1** | 2.3; 8.6 |
+| A time slice of 600 µs, checked every 100 µs, so that a kernel worker does not wait for a tick | 17,000 | 0.66; 4.9 | 1.6; 7.9 |
+| The same, and only on the sixth core | 17,000 | 0.61; 4.5 | 1.5; 6.6 |
+| Default time slice, only on the loop's core | 17,000 | 0.57; 4.4 | 1.7; 6.0 |
+| The second variant | 12,000 | 0.49; 4.1 | 1.5; 5.7 |
+
+**None is in the product.** Each is one run, and the figures improve in the order of the runs, which a settling disk would explain too.
+The fourth is the one to repeat, in alternating full runs. It must also be timed with overloaded saves, since it takes the sixth core from the store.
+The recipes' strong p99 is about 4 ms even at 9,000 per core, so little of their limit is left for checkpoints. In the full run, `claim_drop` was their slowest step, with a p50 of 3.6 ms.
