@@ -86,8 +86,10 @@ The node then still accepted the abandoned Opens, which held its table of half-o
 | Accepts every queued Open | 6,931, unchanged since 2 s, and probably 4,096 of them half-open | 14,737 | 11.2 s | 65 ms | 18 ms |
 | Refuses old ones | 8,485 | 19,437 | 7.6 s | 20 ms | 1 ms |
 | The same, again | 8,425 | 18,703 | 9.6 s | 123 ms | 32 ms |
+| Accepts every queued Open, again, while other work may have shared the cores | 12,736, with an unknown number half-open | 15,691 | 7.8 s | 328 ms | 86 ms |
 
-The machine was shared, so the latencies follow the generator's delay. 58% of the clients still end on TCP. A longer wait at a node that says that it has queued an Open, or a move from TCP back to a stream, is not built.
+The machine was shared, so the latencies follow the generator's delay. The clients connect sooner in both pairs, but a gain in the share of streams is not established: the last run has more of them, perhaps because its clients arrived more slowly.
+With the change, 58% of the clients end on TCP. A longer wait at a node that says that it has queued an Open, or a move from TCP back to a stream, is not built.
 
 In the dense shape at 60,000 operations/s over TCP, without polling, an operation took 60.9 us of CPU time with TLS and 58.3 without (one run each, 0.96).
 With datagrams at 90,000 operations/s, libcrypto had 4.1% of the profile. The highest rate within the latency limits was not searched.

@@ -14,7 +14,7 @@ A model that wrote none of the code read the changes of `src/net/` for 0.4.0, an
 | [A client keeps the dead stream of a preferred leader](../bugs/availability/idle-stream-outlives-its-node.md) | `datagram_clients` | A test that sometimes failed |
 
 None is in a cryptographic construction. The first three are at a boundary: to OpenSSL's tables, between two owners of a session, or between two sockets.
-The new seeded fuzzers of `TlsFuzzTest` found nothing. In 100 seeds they also missed the deleted record, which needs a read that ends exactly at the forged one.
+The new seeded fuzzers of `TlsFuzzTest` found nothing in 5,000 seeds, without sanitizers. In 100 seeds they also missed the deleted record, which needs a read that ends exactly at the forged one.
 
 ## Read without a find
 
