@@ -24,7 +24,7 @@ func (request *Request) SetTimeout(timeout time.Duration) *Request {
 	return request.addOption(optionTimeoutMs, toMilliseconds(timeout), "")
 }
 
-// SetDecider names a contended key, on whose shard a transaction takes no lock.
+// SetDecider names a contended key, whose shard takes no lock unless several are contended.
 func (request *Request) SetDecider(key string) *Request {
 	return request.addOption(optionDecider, 0, key)
 }

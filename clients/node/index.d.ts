@@ -112,7 +112,7 @@ export class Request extends RequestBuilder {
   constructor(consistency?: "strong" | "causal");
   /** Overrides the client's default timeout. */
   setTimeout(timeoutMs: number): this;
-  /** Names a contended key, on whose shard a transaction takes no lock. */
+  /** Names a contended key, whose shard takes no lock unless several are contended. */
   setDecider(key: Bytes): this;
   /**
    * Makes the store keep the outcome under key, by default for 24 hours. A repeat from any process

@@ -32,7 +32,7 @@ namespace TandemKV
         /// <summary>Overrides the client's default timeout.</summary>
         public Request SetTimeout(TimeSpan timeout) => AddOption(Option.TimeoutMs, ToMilliseconds(timeout), "");
 
-        /// <summary>Names a contended key, on whose shard a transaction takes no lock.</summary>
+        /// <summary>Names a contended key, whose shard takes no lock unless several are contended.</summary>
         public Request SetDecider(Bytes key) => AddOption(Option.Decider, 0, key);
 
         /// <summary>

@@ -102,7 +102,7 @@ class Request:
     """Operations that run in order and take effect all together or not at all.
 
     Each builder method adds one operation and returns the request. timeout is in seconds, and
-    decider is a contended key, on whose shard a transaction takes no lock.
+    decider is a contended key, whose shard takes no lock unless several are contended.
     """
 
     __slots__ = ("_operations", "_is_causal", "_timeout_ms", "_decider", "_idempotency_key")

@@ -41,9 +41,9 @@ void CommitNotices::add_write(ConnectionId connection, ShardId shard, Position p
 
 void CommitNotices::send_notices(ConnectionId connection, NoticeList& list, Sender sender) {
   list.piggyback_time = clock_.get_time() + 4 * settings_.batch_window;
-  const auto sent_writes = std::ranges::remove_if(
-      list.writes, [&](const CommitNotice& write) { return sender(connection, write); });
-  list.writes.erase(sent_writes.begin(), sent_writes.end());
+  const auto send_notice = [&](const CommitNotice& write) { return sender(connection, write); };
+  list.writes.erase(std::remove_if(list.writes.begin(), list.writes.end(), send_notice),
+                    list.writes.end());
   if (list.writes.empty()) {
     list.writes.shrink_to_fit();  // The next write is in the list's own cache line again.
   }

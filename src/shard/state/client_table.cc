@@ -4,7 +4,6 @@
 #include <bit>
 #include <cstring>
 #include <numeric>
-#include <ranges>
 #include <span>
 
 namespace tandemkv {
@@ -31,9 +30,11 @@ std::vector<EncodedClient> sort_by_id(const std::vector<EncodedClient>& clients)
     return {};
   }
   const auto get_time = [](const EncodedClient& client) { return client.id.creation_time_us; };
-  const auto [min_time, max_time] = std::ranges::minmax(clients | std::views::transform(get_time));
+  const auto [oldest, newest] = std::ranges::minmax(clients, {}, get_time);
+  const std::uint64_t min_time = get_time(oldest);
+  const std::uint64_t max_time = get_time(newest);
   const auto shift = std::bit_width((max_time - min_time) / (clients.size() + 1));
-  const auto get_range = [shift, min_time = min_time](std::uint64_t time) {
+  const auto get_range = [shift, min_time](std::uint64_t time) {
     return (time - min_time) >> shift;
   };
   std::vector<std::size_t> range_ends(get_range(max_time) + 1);

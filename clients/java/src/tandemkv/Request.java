@@ -32,7 +32,7 @@ public final class Request extends RequestBuilder {
     return addOption(Option.TIMEOUT_MS, Encoder.toMilliseconds(timeout), Encoder.EMPTY);
   }
 
-  /** Names a contended key, on whose shard a transaction takes no lock. */
+  /** Names a contended key, whose shard takes no lock unless several are contended. */
   public Request setDecider(byte[] key) {
     return addOption(Option.DECIDER, 0, key);
   }
