@@ -67,7 +67,9 @@ ACKs that the opener received fell from 0.83 to 0.20 per sent packet. CPU time d
 
 - A node's outbound connection may lead to another process than the one whose Hello it has, so the heartbeats on it name their boot. A second Hello would do, but the simulator's links lose frames.
 - The change of connection can reorder frames. Only the settings notice relied on their order, and it is repeated.
-- A link that came up below cluster version 4 keeps two connections until it next goes down.
+- A link that came up below cluster version 4 changes its connection at the rise, and stays up. At first it kept two until it next went down, which after an upgrade or a creation is rare.
+- The idle connection [failed after one lost packet](../bugs/availability/lost-keepalive-probe-ends-link.md), and the shared one could deliver
+  [a fragment of a crashed process](../bugs/availability/late-fragment-blocks-link.md), or [stall for good](../bugs/availability/stalled-shared-connection.md).
 
 **Mutual choices.** Each node chose 10 clock peers and was chosen by about 9 others. With a symmetric hash it has 14 such links instead of 19.
 

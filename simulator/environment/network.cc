@@ -138,6 +138,10 @@ void Host::set_frame_limit(ConnectionId connection, std::size_t max_payload_byte
   network_.get_socket(connection).frame_limit = max_payload_bytes;
 }
 
+void Host::disable_send_timeout(ConnectionId connection) {
+  network_.get_socket(connection).has_send_timeout = false;
+}
+
 bool Host::admit_client(ConnectionId connection) {
   client_connections_.push_back(connection);
   return true;
@@ -283,6 +287,14 @@ void Network::end_faults() {
     datagrams_->end_faults();
   }
   restore_routes();
+}
+
+void Network::lose_keepalive_probes() {
+  for (Socket& socket : sockets_) {
+    if (socket.is_replication_link && socket.handler != nullptr && socket.has_send_timeout) {
+      reset_connection(socket);
+    }
+  }
 }
 
 void Network::inject_frame(ConnectionId connection, std::string payload) {

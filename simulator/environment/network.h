@@ -71,6 +71,7 @@ class Host final : public Transport {
   [[nodiscard]] Rights get_rights(ConnectionId /*connection*/) const override { return {}; }
   void set_frame_limit(ConnectionId connection, std::size_t max_payload_bytes) override;
   bool admit_client(ConnectionId connection) override;
+  void disable_send_timeout(ConnectionId connection) override;
   [[nodiscard]] bool is_handshaking(ConnectionId connection) const override;
   [[nodiscard]] std::size_t get_handshake_count() const override { return handshake_backlog_; }
   // While count is positive, the new connections of clients wait behind that many others.
@@ -159,6 +160,9 @@ class Network {
   void remove_filter(FilterId id);
   // Removes every filter, partition and route delay.
   void end_faults();
+  // Resets the replication links' connections on which one side has a send timeout, as TCP does
+  // with an idle one after a lost keepalive probe.
+  void lose_keepalive_probes();
   // Delivers payload again or late, if connection is still open. Bypasses the filters.
   void inject_frame(ConnectionId connection, std::string payload);
 
@@ -189,6 +193,7 @@ class Network {
     bool is_replication_link = false;
     bool uses_stream = false;  // Only its DatagramNetwork adds to inbound.
     bool has_received_frame = false;
+    bool has_send_timeout = true;
     bool is_delivery_scheduled = false;
     bool is_severed = false;  // No further packet is added to inbound.
     std::size_t frame_limit = max_node_frame_bytes;

@@ -115,19 +115,25 @@ void PeerLinks::forget_outbound(Link& link) {
   nodes_by_outbound_.erase(link.outbound);
   link.state.connection = link.outbound = ConnectionId::None;
   link.outbound_boot_id = BootId::None;
+  // The connection may have delivered a fragment of a crashed process after the Hello of the next,
+  // which has the same boot id and lower frame ids. That one sends none before a new connection.
+  link.assembler = {};
   link.is_heard_by_peer = false;
+}
+
+bool PeerLinks::sends_on_inbound(NodeId sender, NodeId receiver) const {
+  return sender > receiver && map_.cluster_version >= 4;
 }
 
 // Frames may overtake those on the other connection, which the protocol tolerates, except that a
 // vote must follow its sender's settings.
 void PeerLinks::choose_connection(NodeId node, Link& link) {
-  const bool uses_inbound = link.state.is_alive && node < node_id_ && map_.cluster_version >= 4;
+  const bool uses_inbound = link.state.is_alive && sends_on_inbound(node_id_, node);
   const ConnectionId connection = uses_inbound ? link.inbound : link.outbound;
   if (std::exchange(link.state.connection, connection) == connection) {
     return;
   }
   if (uses_inbound) {
-    transport_.disable_send_timeout(connection);
     send_heartbeat(node, link);  // Its boot_id admits the later frames.
   }
   transport_.send_message(connection, SettingsNotice{map_.settings, map_.cluster_version});
@@ -201,12 +207,25 @@ void PeerLinks::update_liveness(NodeId node, Link& link) {
     }
     link.is_peer_at_fault =
         !is_alive && was_established && !link.state.is_stopping && is_recent(link.needed_time);
+    // If only the peer's output on the shared connection has stalled, its heartbeats on the other
+    // one bring the link up after each timeout, so run_timers would never replace the connection.
+    const bool has_timed_out = !is_alive && link.is_heard_by_peer;
+    if (has_timed_out && sends_on_inbound(node, node_id_) &&
+        !std::exchange(link.has_outbound_input, false)) {
+      close_outbound(link);
+    }
     choose_connection(node, link);
     link.stream.discard_replies();
     link.window.reset_connection(link.state.connection,
                                  std::min(link.min_round_trip, settings_.failure_timeout));
     ++change_count_;
     handle_change_(node);
+  } else if (is_alive && link.state.connection == link.outbound &&
+             sends_on_inbound(node_id_, node) && link.window.get_queued_bytes() == 0) {
+    // The cluster version has risen. The reset would drop the window's queued frames.
+    choose_connection(node, link);
+    link.window.reset_connection(link.state.connection,
+                                 std::min(link.min_round_trip, settings_.failure_timeout));
   }
 }
 
@@ -216,6 +235,8 @@ ConnectionId PeerLinks::accept_connection(ConnectionId connection, const Hello& 
   const ConnectionId previous = link.inbound;
   handle_inbound_close(hello.sender);
   link.inbound = connection;
+  // Also if it stays idle: with that timeout, one lost keepalive probe closes it.
+  transport_.disable_send_timeout(connection);
   // A connection that opens during congestion must not take that for the link's latency.
   if (std::exchange(link.state.boot_id, hello.boot_id) != hello.boot_id) {
     link.min_round_trip = Duration::max();
@@ -598,6 +619,7 @@ void PeerLinks::handle_frame(ConnectionId connection, std::string_view payload) 
     return;
   }
   link.contact_time = clock_.get_time();
+  link.has_outbound_input = true;
   if (!frame_handler_->handle_peer_frame(node, payload)) {
     close_outbound(link);
     update_liveness(node, link);

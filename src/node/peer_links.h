@@ -135,6 +135,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
     ConnectionId outbound = ConnectionId::None;
     ConnectionId inbound = ConnectionId::None;
     BootId outbound_boot_id = BootId::None;  // Of the process that sends on outbound, if one does.
+    bool has_outbound_input = false;         // Since the link last timed out.
     bool is_heard_by_peer = false;
     bool has_clock_quorum = false;
     bool has_confirmed_hearing = false;  // The last heartbeat said that this node hears the peer.
@@ -184,6 +185,8 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   [[nodiscard]] bool is_link_congested(const Link& link) const;
   [[nodiscard]] bool has_recent_heartbeat(const Link& link) const;
   [[nodiscard]] static bool is_outbound_input_current(const Link& link);
+  // While their link is up.
+  [[nodiscard]] bool sends_on_inbound(NodeId sender, NodeId receiver) const;
   [[nodiscard]] bool is_recent(Instant time) const;
 
   const NodeId node_id_;
