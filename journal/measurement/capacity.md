@@ -67,3 +67,15 @@ They may use their loop's core and the sixth one, which also has the WAL threads
 **None is in the product.** Each is one run, and the figures improve in the order of the runs, which a settling disk would explain too.
 The fourth is the one to repeat, in alternating full runs. It must also be timed with overloaded saves, since it takes the sixth core from the store.
 The recipes' strong p99 is about 4 ms even at 9,000 per core, so little of their limit is left for checkpoints. In the full run, `claim_drop` was their slowest step, with a p50 of 3.6 ms.
+
+## A full run within the limits
+
+`7690ca90`, `peak_recipes.toml`, six cores, datagrams, 180 s: **13,000 operations/s per core with 0.68; 4.5**, seven checkpoints per node, and a passed audit.
+Its worst intervals, with a causal p99 of 11 to 16 ms, were again in the last 20 s. `peak.toml` was not run in full below 24,500 per core.
+
+## Locks of parked threads
+
+From reading, not reproduced. Two locks break the precondition of `yield_if_due`. The waiter is delayed until the holder's slices suffice, and neither is a deadlock.
+
+- `DiskSpace` counts files, and parks, while it holds `file_mutex_`. The WAL takes that mutex in `release_reserve` on a full disk, and in `reserve_freed_space`.
+- A scan parks while it holds `large_read_mutex`, which other reads of a value above 9 MiB take.
