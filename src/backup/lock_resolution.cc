@@ -4,7 +4,7 @@
 
 namespace tandemkv {
 
-// A transaction commits exactly if each deciding part has a kept result in the cut: a shard
+// A transaction commits exactly if each deciding part has a kept success in the cut: a shard
 // discards that only after an abort, or after the lock's shard has committed the decision.
 std::vector<std::pair<ShardId, std::string>> list_committed_effects(
     const std::map<ShardId, TransactionsReply>& cut) {

@@ -7,6 +7,7 @@
 #include "data/additions.h"
 #include "data/stored_outcome.h"
 #include "store/store_keys.h"
+#include "worker/frozen_shard.h"
 
 namespace tandemkv {
 namespace {
@@ -33,6 +34,44 @@ std::map<ShardId, TransactionsReply> make_cut() {
            {.prepared_parts = {{key_part, encode_key_effects("own")}},
             .committed = {key_part},
             .part_lists = {{key_part, {item_part}, true}}}}};
+}
+
+// Returns a shard that has replayed item_part with outcome after the expiry of its client (D7).
+TransactionsReply replay_part_of_expired_client(RequestKind kind, ErrorCode outcome) {
+  const RequestId id = item_part.request;
+  std::string operations;
+  append_operation(operations, {OperationKind::DeleteRecord, "item"});
+  const std::string request =
+      encode_to_string(ClientRequest{.kind = kind, .operations = operations, .id = id});
+  const bool is_prepare = kind == RequestKind::Prepare;
+  FrozenShard frozen{item_shard};
+  ControlState& state = frozen.control_state;
+  state.apply_entry({.id = {id.client, id.sequence + 1}}, 1);
+  state.apply_entry({.kind = EntryKind::UnreplayedRequest,
+                     .detail = encode_to_string(UnreplayedRequest{request})},
+                    2);
+  state.apply_entry(
+      {.kind = EntryKind::ExpireClients, .detail = encode_to_string(ClientExpiryDetail{1})}, 3);
+  state.apply_entry(
+      {.kind = is_prepare ? EntryKind::Prepare : EntryKind::StrongWrite,
+       .id = id,
+       .outcome = outcome,
+       .detail = is_prepare ? encode_to_string(PrepareDetail{key_part, "", "", {key_part}})
+                            : encode_to_string(StrongWriteDetail{.participants = {key_shard}})},
+      4);
+  EXPECT_NE(state.find_kept_result(id), nullptr);
+  return frozen.get_transactions();
+}
+
+TEST(LockResolutionTest, TakesNoKeptFailureForASuccess) {
+  for (const RequestKind kind : {RequestKind::StrongWrite, RequestKind::Prepare}) {
+    for (const ErrorCode outcome : {ErrorCode::Ok, ErrorCode::ConditionFailed}) {
+      std::map<ShardId, TransactionsReply> cut = make_cut();
+      cut[item_shard] = replay_part_of_expired_client(kind, outcome);
+
+      EXPECT_EQ(list_committed_effects(cut).empty(), outcome != ErrorCode::Ok);
+    }
+  }
 }
 
 TEST(LockResolutionTest, AbortsParallelTransactionThatLacksVote) {
