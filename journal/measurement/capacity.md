@@ -79,3 +79,19 @@ From reading, not reproduced. Two locks break the precondition of `yield_if_due`
 
 - `DiskSpace` counts files, and parks, while it holds `file_mutex_`. The WAL takes that mutex in `release_reserve` on a full disk, and in `reserve_freed_space`.
 - A scan parks while it holds `large_read_mutex`, which other reads of a value above 9 MiB take.
+
+## Three alternating full runs
+
+`d21875ef` with datagrams on six cores, against `3fa47af` on eight. A: the release, `peak.toml`, 6,000 per core. B: `peak_recipes.toml`, 14,000. C: `peak.toml`, 21,000. No operation failed. **Only B3 held both limits.** The runs with stolen time had no control.
+
+| Run | Completed/s | Causal p50/p99, us | Strong p50/p99, us | Failed | CPU us/op | Packets/op | Fast path, all / conflict-free | Steal, cores | Generator delay p99, us | Sync p99, us | Audit | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| A1 | 47,996 | 129/1,711 | 911/4,095 | 0 | 70.07 | 4.10 | 80.1% / not printed | 0.01 | 110 | 896 | full | missed |
+| A2 | 47,997 | 197/3,679 | 1,711/8,063 | 0 | 74.04 | 4.10 | 79.3% / not printed | 0.93 | 799 (late) | 3,072 | full | missed |
+| A3 | 47,996 | 141/1,519 | 1,087/3,871 | 0 | 73.50 | 4.10 | 80.1% / not printed | 0.00 | 116 | 1,152 | full | missed |
+| B1 | 83,989 | 195/5,055 | 1,807/15,231 | 0 | 54.28 | 3.35 | 70.9% / 88.7% | 0.73 | 1,279 (late) | 4,608 | full | missed |
+| B2 | 83,989 | 173/2,751 | 1,679/9,727 | 0 | 54.98 | 3.34 | 73.4% / 91.9% | 0.36 | 431 (late) | 3,328 | full | missed |
+| B3 | 83,989 | 106/791 | 1,183/4,735 | 0 | 52.02 | 3.29 | 78.5% / 98.2% | 0.00 | 62 | 1,024 | full | held |
+| C1 | 125,992 | 423/7,807 | 4,063/19,455 | 0 | 36.51 | 2.99 | 66.2% / 82.5% | 2.25 | 2,079 (late) | 6,656 | full | missed |
+| C2 | 125,992 | 157/1,135 | 1,487/4,735 | 0 | 39.53 | 2.96 | 78.9% / 98.4% | 0.01 | 62 | 1,536 | full | missed |
+| C3 | 125,993 | 415/13,183 | 3,935/33,279 | 0 | 37.03 | 3.00 | 66.4% / 82.7% | 2.06 | 2,079 (late) | 6,656 | full | missed |
