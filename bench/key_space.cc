@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "common/keys.h"
+#include "common/shard_table.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -36,7 +37,7 @@ KeySpace::KeySpace(const Workload& workload, std::string_view run_id, std::uint3
     : workload_(workload),
       shard_count_(shard_count),
       run_hash_(static_cast<std::uint32_t>(hash_bytes(run_id))),
-      probe_keys_(make_key_per_shard(shard_count)) {
+      probe_keys_(ShardTable(shard_count).make_key_per_shard()) {
   for (const RecordSet& set : workload.record_sets) {
     key_prefixes_.push_back(
         set.is_persistent

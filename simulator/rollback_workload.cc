@@ -1,6 +1,7 @@
 #include "simulator/rollback_workload.h"
 
 #include "common/keys.h"
+#include "common/shard_table.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -17,7 +18,7 @@ RollbackWorkload::RollbackWorkload(SimulatedCluster& cluster,
     : cluster_(cluster),
       random_(cluster.get_random()),
       clients_(clients),
-      shard_keys_(make_key_per_shard(cluster.get_config().shard_count)) {
+      shard_keys_(ShardTable(cluster.get_config().shard_count).make_key_per_shard()) {
   for (int index = 0; index < bag_count; ++index) {
     keys_.push_back(fmt::format("{}{}", bag_prefix, index));
   }

@@ -111,6 +111,7 @@ Result<BackupReader> BackupReader::open_files(const std::vector<std::filesystem:
     reader.summary_.operation_count = operation_count += reader.summary_.operation_count;
     reader.files_.push_back(std::move(*file));
   }
+  reader.shard_table_ = ShardTable(reader.files_.front().index.shard_count);
   return reader;
 }
 
@@ -136,7 +137,7 @@ const BackupReader::File* BackupReader::find_file(ShardId shard) const {
 
 std::vector<ShardId> BackupReader::list_shards() const {
   std::vector<ShardId> shards;
-  for (ShardId shard{}; to_integer(shard) < get_shard_count(); shard = get_successor(shard)) {
+  for (const ShardId shard : shard_table_.list_data_shards()) {
     if (has_shard(shard)) {
       shards.push_back(shard);
     }

@@ -5,6 +5,7 @@
 
 #include "backup/backup_format.h"
 #include "backup/record_stream.h"
+#include "common/shard_table.h"
 
 namespace tandemkv {
 
@@ -18,7 +19,7 @@ class BackupReader final : public RecordSource {
 
   // Its counts are those of the open parts.
   [[nodiscard]] const BackupSummary& get_summary() const { return summary_; }
-  [[nodiscard]] std::uint32_t get_shard_count() const { return files_.front().index.shard_count; }
+  [[nodiscard]] const ShardTable& get_shard_table() const { return shard_table_; }
   [[nodiscard]] bool has_shard(ShardId shard) const { return find_file(shard) != nullptr; }
   // Returns an error that names the missing parts, if there are any.
   Status check_complete() const;
@@ -42,6 +43,7 @@ class BackupReader final : public RecordSource {
 
   std::vector<File> files_;
   BackupSummary summary_;
+  ShardTable shard_table_{1};
 };
 
 }  // namespace tandemkv

@@ -56,7 +56,7 @@ std::optional<std::uint64_t> find_agreed_hash(const std::map<NodeId, Answer>& an
 }  // namespace
 
 Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler& report_progress) {
-  shards_ = get_data_shards(admin_.get_config());
+  shards_ = ShardTable(admin_.get_config().shard_count).list_data_shards();
   const bool is_shared = options.part.count > 1;
   Status status;
   if (options.part.number > 1) {

@@ -25,14 +25,6 @@ Position parse_position(const nlohmann::json& item) { return {item.at("term"), i
 
 }  // namespace
 
-std::vector<ShardId> get_data_shards(const ClusterConfig& config) {
-  std::vector<ShardId> shards;
-  for (std::uint32_t shard = 0; shard < config.shard_count; ++shard) {
-    shards.push_back(ShardId{shard});
-  }
-  return shards;
-}
-
 ClusterSnapshot::~ClusterSnapshot() {
   if (!is_shared_) {
     release_snapshots();

@@ -115,6 +115,4 @@ class ClusterSnapshot {
   bool is_cut_time_precise_ = false;
 };
 
-std::vector<ShardId> get_data_shards(const ClusterConfig& config);
-
 }  // namespace tandemkv

@@ -107,13 +107,10 @@ Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix
   } else {
     status = reply.status;
   }
-  const std::uint32_t shard_count = backup.get_shard_count();
-  const std::optional<ShardId> only_shard = is_whole_key
-                                                ? get_key_shard(key_prefix, shard_count)
-                                                : find_prefix_shard(key_prefix, shard_count);
-  for (ShardId shard{}; to_integer(shard) < shard_count && status.is_ok();
-       shard = get_successor(shard)) {
-    if (shard == only_shard.value_or(shard)) {
+  const ShardTable& shards = backup.get_shard_table();
+  for (const ShardId shard : is_whole_key ? std::vector{shards.get_key_shard(key_prefix)}
+                                          : shards.list_prefix_shards(key_prefix)) {
+    if (status.is_ok()) {
       status = backup.read_shard(0, shard, key_prefix, select_operation);
     }
   }

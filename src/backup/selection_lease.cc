@@ -23,16 +23,16 @@ SelectionLease::SelectionLease(Client& client, const KeySelection& selection)
     : client_(client),
       selection_(selection),
       id_(draw_lease_id()),
-      shard_keys_(make_key_per_shard(client.get_shard_count())) {
+      shard_keys_(get_shard_table(client).make_key_per_shard()) {
+  const ShardTable shards = get_shard_table(client);
   std::vector<std::vector<Operation>> shard_reads(shard_keys_.size());
   for (const std::string& key_prefix : selection_.key_prefixes) {
-    const std::optional<ShardId> only_shard =
-        find_prefix_shard(key_prefix, client.get_shard_count());
-    for (std::uint32_t shard = 0; shard < shard_keys_.size(); ++shard) {
-      if (ShardId{shard} == only_shard.value_or(ShardId{shard})) {
-        shard_reads[shard].push_back(
-            {OperationKind::GetKeyPrefixVersion, shard_keys_[shard], key_prefix, {}, id_});
-      }
+    for (const ShardId shard : shards.list_prefix_shards(key_prefix)) {
+      shard_reads[to_integer(shard)].push_back({OperationKind::GetKeyPrefixVersion,
+                                                shard_keys_[to_integer(shard)],
+                                                key_prefix,
+                                                {},
+                                                id_});
     }
   }
   for (const std::string& key : selection_.keys) {

@@ -40,19 +40,18 @@ Reply execute_with_retries(Session& session, Request request, std::chrono::milli
   }
 }
 
+ShardTable get_shard_table(const Client& client) { return ShardTable(client.get_shard_count()); }
+
 Status fence_ended_commands(Client& client, const std::vector<std::string>& key_prefixes,
                             const std::vector<std::string>& keys) {
-  const std::uint32_t shard_count = client.get_shard_count();
+  const ShardTable table = get_shard_table(client);
   std::set<std::uint32_t> shards;
   for (const std::string& key : keys) {
     shards.insert(client.get_shard(key));
   }
   for (const std::string& key_prefix : key_prefixes) {
-    const std::optional<ShardId> only_shard = find_prefix_shard(key_prefix, shard_count);
-    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
-      if (ShardId{shard} == only_shard.value_or(ShardId{shard})) {
-        shards.insert(shard);
-      }
+    for (const ShardId shard : table.list_prefix_shards(key_prefix)) {
+      shards.insert(to_integer(shard));
     }
   }
   const Status status = client.fence_shards({shards.begin(), shards.end()}, tool_request_timeout);
@@ -74,10 +73,10 @@ Status scan_keys(Client& client, const ScanOptions& options,
     const OperationResult& page = reply.results.front();
     cursor = page.value;
     if (cursor && options.reads_only_first_keys && !page.elements.empty()) {
-      const std::uint32_t next_shard = client.get_shard(page.elements.front()) + 1;
-      cursor = next_shard < client.get_shard_count()
-                   ? std::optional(encode_scan_cursor({ShardId{next_shard}}))
-                   : std::nullopt;
+      const ShardTable shards = get_shard_table(client);
+      const std::optional<ShardId> next_shard =
+          shards.find_next_shard(shards.get_key_shard(page.elements.front()));
+      cursor = next_shard ? std::optional(encode_scan_cursor({*next_shard})) : std::nullopt;
     }
   }
   return {};

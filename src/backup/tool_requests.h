@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/shard_table.h"
 #include "tandemkv/client.h"
 
 namespace tandemkv {
@@ -51,5 +52,7 @@ struct ScanOptions {
 // Passes the keys, a page at a time, until handle_keys returns false.
 Status scan_keys(Client& client, const ScanOptions& options,
                  const std::function<bool(const std::vector<std::string>&)>& handle_keys);
+
+ShardTable get_shard_table(const Client& client);
 
 }  // namespace tandemkv

@@ -68,12 +68,12 @@ Result<std::int64_t> parse_start_time(const std::string& text) {
 }
 
 Result<FeedPosition> make_start_position(const ChangesArguments& arguments, ClusterId cluster_id,
-                                         std::uint32_t shard_count) {
+                                         const ShardTable& shards) {
   FeedPosition position{
       .cluster_id = cluster_id,
       .filter = {arguments.key.value_or(arguments.prefix), arguments.key.has_value()}};
-  for (ShardId shard{}; to_integer(shard) < shard_count; shard = get_successor(shard)) {
-    if (!arguments.key || get_key_shard(*arguments.key, shard_count) == shard) {
+  for (const ShardId shard : shards.list_data_shards()) {
+    if (!arguments.key || shards.get_key_shard(*arguments.key) == shard) {
       position.cursors.push_back({shard, arguments.since ? 0U : 1U});
     }
   }
@@ -206,7 +206,8 @@ Status run_changes(AdminClient& admin, const ChangesArguments& arguments) {
   }
   const Result<ClusterMap> map = MapClient(admin).fetch_map();
   Result<FeedPosition> position =
-      map.is_ok() ? make_start_position(arguments, map->cluster_id, admin.get_config().shard_count)
+      map.is_ok() ? make_start_position(arguments, map->cluster_id,
+                                        ShardTable(admin.get_config().shard_count))
                   : map.get_status();
   if (!position.is_ok()) {
     return position.get_status();

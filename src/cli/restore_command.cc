@@ -77,7 +77,7 @@ Status check_cluster_empty(Client& client, const BackupReader& backup) {
            reply.results[0].value.value_or(std::string(applied_marker)) == applied_marker;
   };
   const auto is_of_other_part = [&](const std::string& key) {
-    if (backup.has_shard(get_key_shard(key, backup.get_shard_count())) && !may_be_claim(key)) {
+    if (backup.has_shard(backup.get_shard_table().get_key_shard(key)) && !may_be_claim(key)) {
       found_key = key;
     }
     return found_key.empty();
@@ -132,7 +132,7 @@ Status invalidate_outcomes(Client& client, const BackupReader& backup) {
   Status status;
   const auto invalidate_outcome = [&](const std::string& key) {
     // The command that restores another part may already have loaded its keys.
-    if (!backup.has_shard(get_key_shard(key, backup.get_shard_count()))) {
+    if (!backup.has_shard(backup.get_shard_table().get_key_shard(key))) {
       return true;
     }
     if (is_idempotency_record(key)) {
@@ -193,7 +193,8 @@ Status restore_selection(Client& client, BackupReader& backup, const RestoreOpti
 Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
                    const RestoreOptions& options) {
   std::vector<Client> clients;
-  while (clients.size() < std::min<std::size_t>(options.job_count, backup.get_shard_count())) {
+  while (clients.size() < std::min<std::size_t>(options.job_count,
+                                                backup.get_shard_table().get_data_shard_count())) {
     Result<Client> client = open_tool_client(connection);
     if (!client.is_ok()) {
       return client.get_status();

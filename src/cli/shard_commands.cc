@@ -82,7 +82,7 @@ Status vouch_for_waiting_shards(AdminClient& admin, const ShardOptions& options,
   std::vector<AdminCall> calls;
   std::size_t released_count = 0;
   std::size_t remaining_count = 0;
-  for (ShardId shard{}; shard <= status.metadata_shard.shard; shard = get_successor(shard)) {
+  for (ShardId shard{}; to_integer(shard) <= status.shards.size(); shard = get_successor(shard)) {
     const ShardStatus& item = status.get_shard(shard);
     if (!item.is_available) {
       ++(item.vouchable_nodes.empty() ? remaining_count : released_count);
@@ -171,7 +171,8 @@ Status run_rebuild(AdminClient& admin, const ShardOptions& options, const Cluste
 Status run_compare(AdminClient& admin, const ShardOptions& options, const ClusterStatus& status) {
   ClusterSnapshot snapshot(admin);
   if (Status error = snapshot.mark_shards(
-          options.shards.empty() ? get_data_shards(admin.get_config()) : options.shards);
+          options.shards.empty() ? ShardTable(admin.get_config().shard_count).list_data_shards()
+                                 : options.shards);
       !error.is_ok()) {
     return error;
   }

@@ -11,6 +11,7 @@
 #include "client/interruption.h"
 #include "client/timer_queue.h"
 #include "common/rate_limited_log.h"
+#include "common/shard_table.h"
 #include "common/types.h"
 #include "runtime/memory_budget.h"
 #include "tandemkv/client.h"
@@ -25,7 +26,7 @@ inline WarningHandler get_warning_handler(const ClientOptions& options) {
 // The state that all parts of one ClientCore share.
 struct ClientContext {
   std::string cluster_name;
-  std::uint32_t shard_count = 0;  // Without the metadata shard.
+  ShardTable shards;
   std::uint32_t replica_count = 0;
   Duration client_expiry{};
   ClientOptions options;

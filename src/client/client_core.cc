@@ -18,7 +18,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
                  ClientOptions options, const Clock& clock, Transport& transport,
                  std::uint64_t random_seed)
       : context{config.name,
-                config.shard_count,
+                ShardTable(config.shard_count),
                 config.replica_count,
                 config.settings.get_min_client_retention(),
                 std::move(options),
@@ -53,7 +53,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
  private:
   bool decode_message(std::string_view payload, auto& message) const {
     return get_frame_type<MessageType>(payload) == message.type && decode_frame(payload, message) &&
-           to_integer(message.shard) <= context.shard_count;
+           context.shards.has_shard(message.shard);
   }
 
   bool handle_message(NodeLink& link, std::string_view payload) override {
@@ -145,7 +145,7 @@ void ClientCore::record_submission(bool is_independent) {
 void ClientCore::submit_metadata_request(SessionId session, RequestNumber number, Request request,
                                          ReplyCallback callback) {
   implementation_->scheduler.submit_request(session, number, std::move(request),
-                                            ShardId{implementation_->context.shard_count},
+                                            get_shard_table().get_metadata_shard(),
                                             std::move(callback), Delivery::AtCallback);
 }
 
@@ -193,6 +193,8 @@ void ClientCore::cancel_subscription(SubscriptionId id) {
   }
 }
 
+const ShardTable& ClientCore::get_shard_table() const { return implementation_->context.shards; }
+
 void ClientCore::raise_epoch(Epoch epoch) {
   implementation_->context.epoch = std::max(implementation_->context.epoch, epoch);
 }
@@ -200,15 +202,15 @@ void ClientCore::raise_epoch(Epoch epoch) {
 void ClientCore::fence_shards(const std::vector<ShardId>& shards, Duration timeout,
                               FenceCallback callback) {
   const ClientContext& context = implementation_->context;
-  send_fences(implementation_->caller, context.shard_count, shards, context.get_time() + timeout,
+  send_fences(implementation_->caller, context.shards, shards, context.get_time() + timeout,
               std::move(callback));
 }
 
 void ClientCore::send_control_request(ClientRequest request, Duration timeout,
                                       std::function<void(const ClientReply&)> callback) {
   const ClientContext& context = implementation_->context;
-  CHECK_INVARIANT(to_integer(request.shard) <= context.shard_count,
-                  "shard={} exceeds shard_count={}", request.shard, context.shard_count);
+  CHECK_INVARIANT(context.shards.has_shard(request.shard), "shard={} is not below id_count={}",
+                  request.shard, context.shards.get_id_count());
   implementation_->caller.start_call(std::move(request), context.get_time() + timeout,
                                      [callback = std::move(callback)](const CallResult& result) {
                                        if (callback) {

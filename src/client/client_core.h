@@ -11,6 +11,7 @@
 #include "client/session_token.h"
 #include "common/config.h"
 #include "common/metric_list.h"
+#include "common/shard_table.h"
 #include "common/types.h"
 #include "net/transport.h"
 #include "runtime/memory_budget.h"
@@ -24,7 +25,7 @@ namespace tandemkv {
 // and inside the transport's calls, and may call any function here.
 class ClientCore {
  public:
-  // placement is the first guess of each shard's replicas, the metadata shard last.
+  // placement is the first guess of each shard's replicas, indexed by shard.
   ClientCore(const ClusterConfig& config, const std::vector<std::vector<NodeId>>& placement,
              ClientOptions options, const Clock& clock, Transport& transport,
              std::uint64_t random_seed);
@@ -85,6 +86,7 @@ class ClientCore {
   void set_cluster_id(ClusterId cluster_id);
   // See ClientContext::has_cluster_version.
   [[nodiscard]] bool has_cluster_version(ClusterVersion version) const;
+  [[nodiscard]] const ShardTable& get_shard_table() const;
   // Whether a request to shard would be sent now.
   [[nodiscard]] bool has_ready_leader(ShardId shard) const;
   // As a node last reported them in refusing a bounded request, or else as in the configuration.

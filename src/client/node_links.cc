@@ -101,7 +101,7 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
     links_by_connection_[link.connection] = &link;
     transport_->send_message(link.connection,
                              Hello{.cluster_name = context_.cluster_name,
-                                   .shard_count = context_.shard_count,
+                                   .shard_count = to_integer(context_.shards.get_metadata_shard()),
                                    .target = link.node,
                                    .cluster_id = context_.cluster_id,
                                    .uses_reserve = context_.options.uses_reserved_connections});

@@ -21,7 +21,7 @@ class RequestIds {
       : context_(context),
         router_(router),
         close_client_(std::move(close_client)),
-        identities_(context.shard_count + 1) {}
+        identities_(context.shards.get_id_count()) {}
 
   // The id holds the watermark back until release_id.
   RequestId allocate_id(ShardId shard);

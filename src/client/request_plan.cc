@@ -154,7 +154,7 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
     if (plan.has_idempotency_key) {
       return {ErrorCode::InvalidArgument, "a key scan cannot have an idempotency key"};
     }
-    const Result<ScanCursor> start = find_scan_start(operations_.front(), context_.shard_count);
+    const Result<ScanCursor> start = find_scan_start(operations_.front(), context_.shards);
     return start.is_ok() ? assign_shards(request, start->shard, plan) : start.get_status();
   }
   if (!plan.has_idempotency_key) {
@@ -175,7 +175,7 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
 Status RequestPlanner::assign_shards(const Request& request, std::optional<ShardId> fixed_shard,
                                      RequestPlan& plan) {
   const auto get_shard = [&](std::string_view key) {
-    return fixed_shard ? *fixed_shard : get_key_shard(key, context_.shard_count);
+    return fixed_shard ? *fixed_shard : context_.shards.get_key_shard(key);
   };
   bool has_many_shards = false;
   shards_.clear();

@@ -75,7 +75,7 @@ ShardCaller::ShardCaller(ClientContext& context, NodeLinks& links, ShardRouter& 
       router_(router),
       ids_(ids),
       witness_policy_(context, links),
-      shards_(context.shard_count + 1) {}
+      shards_(context.shards.get_id_count()) {}
 
 void ShardCaller::start_call(ClientRequest request, Instant deadline, CallCallback callback,
                              CallOptions options) {

@@ -12,10 +12,10 @@ namespace {
 
 // The requests of one call of send_fences.
 struct PendingFences : std::enable_shared_from_this<PendingFences> {
-  PendingFences(ShardCaller& caller, std::uint32_t shard_count, std::size_t unanswered_count,
+  PendingFences(ShardCaller& caller, const ShardTable& table, std::size_t unanswered_count,
                 Instant deadline, FenceCallback callback)
       : caller(caller),
-        shard_count(shard_count),
+        table(table),
         unanswered_count(unanswered_count),
         deadline(deadline),
         callback(std::move(callback)) {}
@@ -34,7 +34,7 @@ struct PendingFences : std::enable_shared_from_this<PendingFences> {
   // During a rolling upgrade, a session token must still get the present leader's epoch (E4).
   void read_epoch(ShardId shard) {
     if (std::exchange(result.is_supported, false)) {
-      keys = make_key_per_shard(shard_count);
+      keys = table.make_key_per_shard();
     }
     const auto read = std::make_shared<Request>();
     read->get_field(std::string(obsolete_record_prefix) + keys.at(to_integer(shard)), "epoch");
@@ -56,7 +56,7 @@ struct PendingFences : std::enable_shared_from_this<PendingFences> {
   }
 
   ShardCaller& caller;
-  std::uint32_t shard_count;
+  const ShardTable& table;
   std::size_t unanswered_count;
   Instant deadline;
   FenceCallback callback;
@@ -66,11 +66,12 @@ struct PendingFences : std::enable_shared_from_this<PendingFences> {
 
 }  // namespace
 
-void send_fences(ShardCaller& caller, std::uint32_t shard_count, const std::vector<ShardId>& shards,
+void send_fences(ShardCaller& caller, const ShardTable& table, const std::vector<ShardId>& shards,
                  Instant deadline, FenceCallback callback) {
-  CHECK_INVARIANT(!shards.empty(), "a fence names none of the {} shards", shard_count);
-  const auto fences = std::make_shared<PendingFences>(caller, shard_count, shards.size(), deadline,
-                                                      std::move(callback));
+  CHECK_INVARIANT(!shards.empty(), "a fence names none of the {} shards",
+                  table.get_data_shard_count());
+  const auto fences =
+      std::make_shared<PendingFences>(caller, table, shards.size(), deadline, std::move(callback));
   for (const ShardId shard : shards) {
     fences->send_fence(shard);
   }

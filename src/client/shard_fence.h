@@ -9,7 +9,7 @@
 namespace tandemkv {
 
 // See ClientCore::fence_shards.
-void send_fences(ShardCaller& caller, std::uint32_t shard_count, const std::vector<ShardId>& shards,
+void send_fences(ShardCaller& caller, const ShardTable& table, const std::vector<ShardId>& shards,
                  Instant deadline, FenceCallback callback);
 
 }  // namespace tandemkv

@@ -65,7 +65,10 @@ absl::InlinedVector<NodeLink*, 8> list_replicas(const ShardRoute& route) {
 
 ShardRouter::ShardRouter(ClientContext& context, NodeLinks& links, RouteListener& listener,
                          const std::vector<std::vector<NodeId>>& placement)
-    : context_(context), links_(links), listener_(listener), routes_(context.shard_count + 1) {
+    : context_(context),
+      links_(links),
+      listener_(listener),
+      routes_(context.shards.get_id_count()) {
   CHECK_INVARIANT(placement.size() == routes_.size(), "placement has {} shards; expected {}",
                   placement.size(), routes_.size());
   for (std::uint32_t index = 0; index < routes_.size(); ++index) {

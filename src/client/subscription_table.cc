@@ -61,7 +61,7 @@ void SubscriptionTable::apply_requests() {
 }
 
 SubscriptionTable::Stream& SubscriptionTable::open_stream(std::string_view key) {
-  const ShardId shard = get_key_shard(key, context_.shard_count);
+  const ShardId shard = context_.shards.get_key_shard(key);
   const auto [item, is_new] = streams_.try_emplace(shard);
   Stream& stream = item->second;
   if (is_new) {

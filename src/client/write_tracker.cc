@@ -30,7 +30,7 @@ WriteTracker::WriteTracker(ClientContext& context, const ShardRouter& router, Sh
       router_(router),
       caller_(caller),
       listener_(listener),
-      shards_(context.shard_count + 1) {
+      shards_(context.shards.get_id_count()) {
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     shards_[index].flush_timer.callback = [this, index] { flush_oldest_term(ShardId{index}); };
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "common/shard_table.h"
 #include "common/stored_settings.h"
 #include "common/types.h"
 #include "wire/cluster_version.h"
@@ -49,7 +50,7 @@ struct ReplicaMove {
   static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.source, self.target); }
 };
 
-// Indexed by shard, the metadata shard last. The first node of each is the preferred leader.
+// Indexed by shard, the metadata shard included. The first node of each is the preferred leader.
 using Placement = std::vector<std::vector<NodeId>>;
 
 // Where replicas should be. Each shard's leader moves its view toward this, one voter at a time.
@@ -81,6 +82,15 @@ struct ClusterMap {
   // V13, by shard: no later map has changed its moves. Empty before the first move of cluster
   // version 4, since earlier programs would not update it.
   std::vector<std::uint64_t> move_versions;
+  // As in ShardTable. The children are the last items of placement.
+  std::vector<KeyHash> split_hashes;
+
+  [[nodiscard]] ShardId get_metadata_shard() const {
+    return ShardId{static_cast<std::uint32_t>(placement.size() - split_hashes.size() - 1)};
+  }
+  [[nodiscard]] bool has_shards_of(const ShardTable& shards) const {
+    return placement.size() == shards.get_id_count() && split_hashes == shards.get_split_hashes();
+  }
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;
@@ -111,6 +121,7 @@ struct ClusterMap {
     visit.visit_added(self.unconverted_shards);
     visit.visit_added(self.cluster_version, self.upgraded_nodes, self.searched_shards);
     visit.visit_added(self.move_versions);
+    visit.visit_added_if(!self.split_hashes.empty(), self.split_hashes);
   }
 };
 

@@ -110,7 +110,7 @@ void assign_id(ClusterMap& map, ClusterId cluster_id) {
   for (const MapNode& node : map.nodes) {
     map.legacy_nodes.push_back(node.id);
   }
-  for (std::uint32_t shard = 0; shard + 1 < map.placement.size(); ++shard) {
+  for (std::uint32_t shard = 0; ShardId{shard} < map.get_metadata_shard(); ++shard) {
     map.unconverted_shards.push_back(ShardId{shard});
   }
 }

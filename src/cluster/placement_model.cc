@@ -54,6 +54,9 @@ PlacementModel::PlacementModel(const ClusterMap& map, std::size_t replica_count,
   zone_share_ = get_even_share(replica_count, active_zones.size());
   assign_ranks();
   for (std::size_t shard = 0; shard < members_.size(); ++shard) {
+    if (shard != to_integer(map.get_metadata_shard())) {
+      data_shards_.push_back(shard);
+    }
     members_[shard].reserve(replica_count);
     for (const NodeId id : map.placement[shard]) {
       attach_shard(shard, members_[shard].emplace_back(get_node_index(id)));

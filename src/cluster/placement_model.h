@@ -54,7 +54,7 @@ class PlacementModel {
   [[nodiscard]] NodeIndex get_node_index(NodeId id) const;
   [[nodiscard]] NodeId get_node_id(NodeIndex node) const { return nodes_[node].id; }
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
-  [[nodiscard]] std::size_t get_data_shard_count() const { return members_.size() - 1; }
+  [[nodiscard]] const std::vector<std::size_t>& get_data_shards() const { return data_shards_; }
   [[nodiscard]] const NodeLocation& get_location(NodeIndex node) const { return locations_[node]; }
   [[nodiscard]] bool is_active(NodeIndex node) const { return locations_[node].is_active; }
   [[nodiscard]] bool accepts_replicas(NodeIndex node) const {
@@ -108,6 +108,7 @@ class PlacementModel {
   std::vector<NodeLocation> locations_;  // Apart from nodes_, so that they stay in the CPU cache.
   std::vector<NodeIndex> nodes_by_rank_;
   std::vector<std::vector<NodeIndex>> members_;
+  std::vector<std::size_t> data_shards_;
   std::vector<absl::btree_set<LoadKey>> targets_by_zone_;  // The nodes that accept replicas.
   // The even share of one shard's replicas per host and per zone with an active node, rounded up.
   std::size_t host_share_ = 1;

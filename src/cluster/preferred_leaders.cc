@@ -10,7 +10,7 @@ namespace {
 
 std::vector<std::size_t> count_leaders(const PlacementModel& model) {
   std::vector<std::size_t> counts(model.get_node_count());
-  for (std::size_t shard = 0; shard < model.get_data_shard_count(); ++shard) {
+  for (const std::size_t shard : model.get_data_shards()) {
     ++counts[model.get_members(shard).front()];
   }
   return counts;
@@ -64,7 +64,7 @@ class DomainLeaders {
 void spread_leaders(PlacementModel& model, auto try_transfer) {
   std::vector<std::size_t> leader_counts = count_leaders(model);
   for (bool has_changed = true; std::exchange(has_changed, false);) {
-    for (std::size_t shard = 0; shard < model.get_data_shard_count(); ++shard) {
+    for (const std::size_t shard : model.get_data_shards()) {
       for (const NodeIndex member : model.get_members(shard)) {
         const NodeIndex leader = model.get_members(shard).front();
         if (model.is_active(member) && leader_counts[member] < leader_counts[leader] &&
@@ -84,7 +84,7 @@ class ChainSearch {
  public:
   explicit ChainSearch(PlacementModel& model)
       : model_(model), led_shards_(model.get_node_count()), visits_(model.get_node_count()) {
-    for (std::size_t shard = 0; shard < model.get_data_shard_count(); ++shard) {
+    for (const std::size_t shard : model.get_data_shards()) {
       led_shards_[model.get_members(shard).front()].push_back(shard);
     }
   }

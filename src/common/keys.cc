@@ -16,23 +16,9 @@ std::string_view find_key_tag(std::string_view key) {
   return close != std::string_view::npos ? key.substr(open + 1, close - open - 1) : "";
 }
 
-ShardId get_key_shard(std::string_view key, std::uint32_t shard_count) {
-  if (const std::string_view tag = find_key_tag(key); !tag.empty()) {
-    key = tag;
-  }
-  return ShardId{static_cast<std::uint32_t>(((hash_bytes(key) >> 32) * shard_count) >> 32)};
-}
-
-std::vector<std::string> make_key_per_shard(std::uint32_t shard_count) {
-  std::vector<std::string> keys(shard_count);
-  for (std::uint32_t number = 0, found_count = 0; found_count < shard_count; ++number) {
-    const std::string tag = '{' + std::to_string(number) + '}';
-    if (std::string& key = keys[to_integer(get_key_shard(tag, shard_count))]; key.empty()) {
-      key = tag;
-      ++found_count;
-    }
-  }
-  return keys;
+KeyHash get_key_hash(std::string_view key) {
+  const std::string_view tag = find_key_tag(key);
+  return static_cast<KeyHash>(hash_bytes(tag.empty() ? key : tag) >> 32);
 }
 
 std::optional<std::int64_t> parse_integer(std::string_view text) {

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/hash_range.h"
 #include "common/types.h"
 
 namespace tandemkv {
@@ -32,10 +33,15 @@ std::uint64_t hash_bytes(std::string_view bytes);
 std::string_view find_key_tag(std::string_view key);
 
 // Hashes the key's tag if it is not empty, or else the whole key.
-ShardId get_key_shard(std::string_view key, std::uint32_t shard_count);
+KeyHash get_key_hash(std::string_view key);
 
-// Returns one key of each shard, indexed by shard. Each is a key tag, such as "{12}".
-std::vector<std::string> make_key_per_shard(std::uint32_t shard_count);
+// These two hold only for a cluster without splits. Routing uses a ShardTable.
+inline ShardId get_founding_shard(KeyHash hash, std::uint32_t founding_count) {
+  return ShardId{static_cast<std::uint32_t>((std::uint64_t{hash} * founding_count) >> 32)};
+}
+inline ShardId get_key_shard(std::string_view key, std::uint32_t founding_count) {
+  return get_founding_shard(get_key_hash(key), founding_count);
+}
 
 // Accepts only canonical decimal text: no sign but '-', no leading zero, no space.
 std::optional<std::int64_t> parse_integer(std::string_view text);

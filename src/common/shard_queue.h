@@ -10,12 +10,12 @@ namespace tandemkv {
 // A first-in, first-out queue that holds each shard at most once.
 class ShardQueue {
  public:
-  explicit ShardQueue(ShardId last_shard) : is_queued_(to_integer(last_shard) + 1) {}
-
   [[nodiscard]] std::size_t get_size() const { return shards_.size(); }
   // Returns false if the shard is already queued.
   bool push_shard(ShardId shard) {
-    if (is_queued_[to_integer(shard)]) {
+    if (to_integer(shard) >= is_queued_.size()) [[unlikely]] {
+      is_queued_.resize(to_integer(shard) + 1);
+    } else if (is_queued_[to_integer(shard)]) {
       return false;
     }
     is_queued_[to_integer(shard)] = true;

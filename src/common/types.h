@@ -9,7 +9,7 @@
 namespace tandemkv {
 
 enum class NodeId : std::uint32_t { None = 0 };
-// Data shards are 0 to shard_count - 1. The metadata shard is shard_count.
+// See common/shard_table.h for the order of the ids.
 enum class ShardId : std::uint32_t {};
 enum class Term : std::uint64_t { None = 0 };
 enum class Epoch : std::uint64_t { None = 0 };

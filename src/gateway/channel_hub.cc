@@ -55,7 +55,7 @@ std::string ChannelHub::get_record(const Feed& feed) const {
 // of an unsynchronized topic.
 std::set<ChannelHub::Feed*> ChannelHub::omit_known_outages(std::set<Feed*> feeds) const {
   const auto get_shard = [&](const Feed& feed) {
-    return get_key_shard(get_record(feed), environment_.config.shard_count);
+    return environment_.get_key_shard(get_record(feed));
   };
   std::set<ShardId> shards;
   for (const Feed& feed : feeds_) {

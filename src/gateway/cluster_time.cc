@@ -11,7 +11,7 @@ Task<ClusterTime::Sample> ClusterTime::read_sample(ProcedureContext& context, st
   const auto make_name = [&] {
     return fmt::format("{}time:{}", gateway_record_prefix, record_number_);
   };
-  for (std::uint32_t count = candidates_per_shard * context.environment.config.shard_count;
+  for (std::uint32_t count = candidates_per_shard * context.environment.get_data_shard_count();
        count > 0 && key.empty() && !context.environment.has_ready_leader(make_name()); --count) {
     ++record_number_;
   }

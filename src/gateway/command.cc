@@ -12,8 +12,16 @@
 
 namespace tandemkv::gateway {
 
+ShardId Environment::get_key_shard(std::string_view key) const {
+  return client.get_shard_table().get_key_shard(key);
+}
+
+std::uint32_t Environment::get_data_shard_count() const {
+  return client.get_shard_table().get_data_shard_count();
+}
+
 bool Environment::has_ready_leader(std::string_view key) const {
-  return client.has_ready_leader(get_key_shard(key, config.shard_count));
+  return client.has_ready_leader(get_key_shard(key));
 }
 
 std::string check_transaction_size(const MemoryBudget& budget, std::size_t operation_count,
@@ -101,16 +109,15 @@ void Command::finish_plan() {
   if (operations_.empty() || !error_.empty()) {
     return;
   }
-  const std::uint32_t shard_count = environment.config.shard_count;
   const std::string_view first_key = operations_.front().key;
   plan.action = Plan::Action::SubmitRequest;
   plan.operation_count = operations_.size();
-  plan.shard = get_key_shard(first_key, shard_count);
+  plan.shard = environment.get_key_shard(first_key);
   for (const Operation& operation : operations_) {
     plan.request.add_operation(operation);
     plan.has_mutation |= operation.is_mutation();
     plan.spans_shards |=
-        operation.key != first_key && get_key_shard(operation.key, shard_count) != plan.shard;
+        operation.key != first_key && environment.get_key_shard(operation.key) != plan.shard;
   }
   plan.byte_count += plan.request.get_encoded_operations().size();
 }

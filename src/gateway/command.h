@@ -53,6 +53,8 @@ inline constexpr std::string_view transaction_memory_error =
 struct Environment {
   // Whether the shard of key has a leader that this gateway reaches.
   [[nodiscard]] bool has_ready_leader(std::string_view key) const;
+  [[nodiscard]] ShardId get_key_shard(std::string_view key) const;
+  [[nodiscard]] std::uint32_t get_data_shard_count() const;
 
   const ClusterConfig& config;
   const Clock& clock;

@@ -12,13 +12,8 @@ constexpr Duration overlap_interval = min_fence_interval / 5;
 
 }  // namespace
 
-FenceRounds::FenceRounds(ClientCore& client, const Clock& clock, std::uint32_t shard_count,
-                         Duration request_timeout)
-    : client_(client), clock_(clock), timeout_(request_timeout + min_fence_interval) {
-  for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
-    shards_.push_back(ShardId{shard});
-  }
-}
+FenceRounds::FenceRounds(ClientCore& client, const Clock& clock, Duration request_timeout)
+    : client_(client), clock_(clock), timeout_(request_timeout + min_fence_interval) {}
 
 void FenceRounds::await_round(std::uint64_t first_round, Callback callback) {
   if (last_successful_round_ >= first_round) {
@@ -41,7 +36,7 @@ void FenceRounds::start_due_round() {
   }
   start_time_ = clock_.get_time();
   ++running_count_;
-  client_.fence_shards(shards_, timeout_,
+  client_.fence_shards(client_.get_shard_table().list_data_shards(), timeout_,
                        [this, round = ++started_count_,
                         callbacks = std::exchange(callbacks_, {})](const FenceResult& result) {
                          --running_count_;

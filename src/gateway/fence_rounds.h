@@ -18,8 +18,7 @@ class FenceRounds {
  public:
   using Callback = std::function<void(const Status&)>;
 
-  FenceRounds(ClientCore& client, const Clock& clock, std::uint32_t shard_count,
-              Duration request_timeout);
+  FenceRounds(ClientCore& client, const Clock& clock, Duration request_timeout);
 
   // That round and all later ones start after this call.
   [[nodiscard]] std::uint64_t get_next_round() const { return started_count_ + 1; }
@@ -34,8 +33,7 @@ class FenceRounds {
  private:
   ClientCore& client_;
   const Clock& clock_;
-  const Duration timeout_;  // Of a round, with the wait for the leaders' next fences.
-  std::vector<ShardId> shards_;
+  const Duration timeout_;           // Of a round, with the wait for the leaders' next fences.
   std::vector<Callback> callbacks_;  // Of the next round.
   std::uint64_t started_count_ = 0;
   std::uint64_t last_successful_round_ = 0;

@@ -122,7 +122,7 @@ Task<> MergedWrites::add_previewed_claims(const Request& writes, Request& reques
   preview.permit_reserved_keys();
   std::set<ShardId> shards;
   for (const std::string_view key : keys) {
-    if (shards.insert(get_key_shard(key, context_.environment.config.shard_count)).second) {
+    if (shards.insert(context_.environment.get_key_shard(key)).second) {
       preview.add_operation({Preview, key});
     }
   }

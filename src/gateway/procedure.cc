@@ -55,7 +55,7 @@ Task<Reply> ProcedureContext::execute_request(Request request, bool is_plain_wri
 Task<Reply> ProcedureContext::read_without_locks(Request request) {
   const std::vector<Operation> operations = request.get_operations();
   const auto get_shard = [&](const Operation& operation) {
-    return get_key_shard(operation.key, environment.config.shard_count);
+    return environment.get_key_shard(operation.key);
   };
   if (std::all_of(operations.begin(), operations.end(), [&](const Operation& operation) {
         return operation.key == operations[0].key ||

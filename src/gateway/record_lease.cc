@@ -72,7 +72,7 @@ std::set<ShardId> RecordLease::list_shards() const {
 Task<> RecordLease::acquire_records(Words& keys, Duration duration) {
   const std::string duration_ms = std::to_string(duration / std::chrono::milliseconds(1));
   const auto get_shard = [&](const std::string& key) {
-    return get_key_shard(key, context_.environment.config.shard_count);
+    return context_.environment.get_key_shard(key);
   };
   // One invalid key, or too many, would fail the request of a whole shard.
   absl::flat_hash_set<std::string> unique_keys;

@@ -107,7 +107,7 @@ Task<> run_scan(Transaction& transaction, const Words& arguments, RespWriter& wr
     reservation.set_byte_count(0);
     reservation = context.reserve_bytes(byte_count);
   } while (position && std::ssize(keys) < key_count &&
-           ++page_count < context.environment.config.shard_count);
+           ++page_count < context.environment.get_data_shard_count());
   const std::string cursor = co_await store_position(context, position);
   writer.write_array_header(2);
   writer.write_bulk(cursor);

@@ -153,7 +153,7 @@ void translate_info(Command& command) {
       "# Persistence\r\nloading:0\r\n\r\n"
       "# Replication\r\nrole:master\r\n\r\n"
       "# Cluster\r\ncluster_enabled:0\r\n",
-      redis_version, environment.run_id, environment.port, environment.config.shard_count,
+      redis_version, environment.run_id, environment.port, environment.get_data_shard_count(),
       environment.config.replica_count, environment.connection_count,
       environment.waiting_pops.get_blocked_count()));
 }

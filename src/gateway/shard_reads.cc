@@ -49,7 +49,7 @@ void submit_parts(const Environment& environment, SessionId session, const Reque
   };
   std::map<ShardId, Part> parts;
   for (std::size_t index = 0; index < operations.size(); ++index) {
-    Part& part = parts[get_key_shard(operations[index].key, environment.config.shard_count)];
+    Part& part = parts[environment.get_key_shard(operations[index].key)];
     part.request.add_operation(operations[index]);
     part.operation_indexes.push_back(index);
   }

@@ -243,7 +243,7 @@ Task<Reply> Transaction::preview_request(const Request& request, Deadlines& dead
     Access*& access = accesses[operation.key];
     if (access == nullptr) {
       access = &accesses_[std::string(operation.key)];
-      shards[get_key_shard(operation.key, context.environment.config.shard_count)] = operation.key;
+      shards[context.environment.get_key_shard(operation.key)] = operation.key;
     }
     access->may_set_time_to_live |= operation.kind == ExpireAfter;
   }
@@ -387,12 +387,12 @@ Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
   const std::vector<std::string_view> read_keys = add_version_conditions(request, lease.get_id());
   std::set<ShardId> unread_shards = lease.list_shards();
   for (const std::string_view key : read_keys) {
-    unread_shards.erase(get_key_shard(key, context.environment.config.shard_count));
+    unread_shards.erase(context.environment.get_key_shard(key));
   }
   // A part with only blind writes must name the lease too.
   for (const auto& [key, access] : accesses_) {
     if (access.operation_count > 0 &&
-        unread_shards.erase(get_key_shard(key, context.environment.config.shard_count)) > 0) {
+        unread_shards.erase(context.environment.get_key_shard(key)) > 0) {
       request.add_operation({GetVersion, key, {}, {}, lease.get_id()});
     }
   }

@@ -16,7 +16,7 @@ bool list_unconverted_shards(std::uint32_t stored_format_version, ClusterMap& ma
   if (stored_format_version != release_0_2_format_version || map.cluster_id <= ClusterId::Legacy) {
     return false;
   }
-  for (std::uint32_t shard = 0; shard + 1 < map.placement.size(); ++shard) {
+  for (std::uint32_t shard = 0; ShardId{shard} < map.get_metadata_shard(); ++shard) {
     map.unconverted_shards.push_back(ShardId{shard});
   }
   return true;

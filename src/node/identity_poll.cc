@@ -182,7 +182,7 @@ void IdentityPoll::handle_frame(ConnectionId connection, std::string_view payloa
   } else if (IdentityReply reply; type == IdentityReply::type && decode_frame(payload, reply)) {
     contacts_[node].cluster_id = reply.map.cluster_id;
     if (!identity_.has_chosen_cluster() && reply.map.cluster_id != ClusterId::None &&
-        reply.map.placement.size() == config_.shard_count + 1) {
+        reply.map.has_shards_of(ShardTable(config_.shard_count))) {
       consider_cluster(node, std::move(reply.map));
     } else if (reply.map.accepts_node(node_id_, identity_.get_cluster_id())) {
       identity_.update_map(std::move(reply.map));

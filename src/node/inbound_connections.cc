@@ -239,7 +239,7 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
     return worker_.add_request(connection, state.rights, payload.substr(1));
   }
   if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
-                          lookup.shard <= config_.get_metadata_shard()) {
+                          worker_.get_replica_set().get_shard_table().has_shard(lookup.shard)) {
     worker_.get_replica_set().send_shard_info(connection, lookup.shard);
     // A new client would otherwise need one round trip for each shard that this node leads.
     if (!std::exchange(state.has_lookup, true)) {

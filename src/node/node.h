@@ -53,6 +53,9 @@ class Node {
   [[nodiscard]] NodeId get_id() const { return environment_.node_id; }
   [[nodiscard]] BootId get_boot_id() const { return links_.get_own_state().boot_id; }
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+  [[nodiscard]] const ShardTable& get_shard_table() const {
+    return worker_.get_replica_set().get_shard_table();
+  }
   [[nodiscard]] Instant get_time() const { return environment_.clock.get_time(); }
   [[nodiscard]] const ClusterClock& get_cluster_clock() const { return cluster_clock_; }
   [[nodiscard]] ClusterClock& get_cluster_clock() { return cluster_clock_; }

@@ -88,7 +88,7 @@ void NodeIdentity::join_cluster(ClusterMap map) {
 void NodeIdentity::update_map(ClusterMap map) {
   const ClusterMap& current_map = replicas_.get_map();
   if (joining_map_ || get_cluster_id() == ClusterId::None || map.version <= current_map.version ||
-      map.placement.size() != current_map.placement.size() ||
+      !map.has_shards_of(replicas_.get_shard_table()) ||
       !map.accepts_node(node_id_, get_cluster_id())) {
     return;
   }

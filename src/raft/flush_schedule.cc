@@ -24,8 +24,7 @@ FlushSchedule::FlushSchedule(const ClusterConfig& config, const Clock& clock,
     : settings_(config.settings),
       clock_(clock),
       group_commit_(group_commit),
-      groups_(count_groups(config), {ShardQueue(config.get_metadata_shard())}),
-      urgent_shards_(config.get_metadata_shard()) {}
+      groups_(count_groups(config)) {}
 
 void FlushSchedule::schedule_flush(ShardId shard) {
   const std::size_t group_index = to_integer(shard) & (groups_.size() - 1);

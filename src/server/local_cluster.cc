@@ -21,6 +21,7 @@
 #include "common/config_file.h"
 #include "common/files.h"
 #include "common/keys.h"
+#include "common/shard_table.h"
 #include "net/socket.h"
 #include "server/data_directory.h"
 #include "tandemkv/client.h"
@@ -263,7 +264,7 @@ Status LocalCluster::wait_until_serving(Duration timeout) const {
     return client.get_status();
   }
   const auto deadline = SteadyClock::now() + timeout;
-  for (const std::string& key : make_key_per_shard(client->get_shard_count())) {
+  for (const std::string& key : ShardTable(client->get_shard_count()).make_key_per_shard()) {
     while (true) {
       const Reply reply = client->open_session().execute_request(Request().get_size(key, "field"));
       if (reply.is_ok()) {

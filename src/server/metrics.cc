@@ -82,7 +82,8 @@ void add_replication_metrics(MetricList& list, const Node& node) {
   }
   list.add_gauge("has_cluster", "0 while the node is empty and has joined no cluster",
                  node.has_cluster());
-  list.add_gauge("cluster_shards", "Data shards in the cluster", node.get_config().shard_count);
+  list.add_gauge("cluster_shards", "Data shards in the cluster",
+                 node.get_shard_table().get_data_shard_count());
   list.add_gauge("cluster_replicas_per_shard", "The setting replica_count",
                  node.get_config().replica_count);
   list.add_gauge("concentrated_shards", "Shards with an avoidable majority in one zone or machine",

@@ -54,7 +54,7 @@ struct ShardEnvironment : RaftEnvironment {
   const RetainedWal& retained_wal;
   Counters& counters;
   ScratchBuffers& scratch;
-  ShardId metadata_shard;
+  const ShardTable& shards;
 };
 
 }  // namespace tandemkv

@@ -17,17 +17,12 @@ std::optional<ScanCursor> decode_scan_cursor(std::string_view bytes) {
              : std::nullopt;
 }
 
-std::optional<ShardId> find_prefix_shard(std::string_view key_prefix, std::uint32_t shard_count) {
-  return find_key_tag(key_prefix).empty() ? std::nullopt
-                                          : std::optional(get_key_shard(key_prefix, shard_count));
-}
-
-Result<ScanCursor> find_scan_start(const Operation& operation, std::uint32_t shard_count) {
+Result<ScanCursor> find_scan_start(const Operation& operation, const ShardTable& shards) {
   if (operation.value.empty()) {
-    return ScanCursor{find_prefix_shard(operation.field, shard_count).value_or(ShardId{0})};
+    return ScanCursor{shards.find_prefix_shard(operation.field).value_or(ShardId{0})};
   }
   const std::optional<ScanCursor> cursor = decode_scan_cursor(operation.value);
-  if (!cursor || to_integer(cursor->shard) >= shard_count) {
+  if (!cursor || !shards.has_data_shard(cursor->shard)) {
     return make_error(ErrorCode::InvalidArgument, "cursor={} is not from a scan of this cluster",
                       quote_bytes(operation.value));
   }

@@ -1,13 +1,14 @@
 #pragma once
 
-// The cursor of OperationKind::ScanKeys. A scan visits the shards in ascending order, and the keys
-// of each in byte order, so no node keeps anything for it between two requests.
+// The cursor of OperationKind::ScanKeys. A scan visits the shards in the order of their hashes, and
+// the keys of each in byte order, so no node keeps anything for it between two requests.
 
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "common/shard_table.h"
 #include "common/types.h"
 #include "tandemkv/operation.h"
 #include "tandemkv/status.h"
@@ -28,11 +29,8 @@ std::string encode_scan_cursor(const ScanCursor& cursor);
 // Returns nothing if bytes is malformed. An empty cursor is the start of shard 0.
 std::optional<ScanCursor> decode_scan_cursor(std::string_view bytes);
 
-// Returns the shard of all keys that start with key_prefix, if it has a complete {tag}.
-std::optional<ShardId> find_prefix_shard(std::string_view key_prefix, std::uint32_t shard_count);
-
 // Returns where the request of operation starts, or InvalidArgument.
-Result<ScanCursor> find_scan_start(const Operation& operation, std::uint32_t shard_count);
+Result<ScanCursor> find_scan_start(const Operation& operation, const ShardTable& shards);
 
 // True if a scan for key_prefix lists key. It lists the records of idempotency keys only if
 // key_prefix matches no others.

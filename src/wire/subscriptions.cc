@@ -78,7 +78,7 @@ Status validate_subscription_key(std::string_view key) {
              : Status{};
 }
 
-Status validate_subscription_update(const ClientRequest& request, std::uint32_t shard_count) {
+Status validate_subscription_update(const ClientRequest& request, const ShardTable& shards) {
   // This also bounds the memory of the decoded lists.
   constexpr std::size_t max_update_bytes = max_update_key_count * (max_key_bytes + 8);
   Decoder decoder(request.operations.substr(0, max_update_bytes));
@@ -94,7 +94,7 @@ Status validate_subscription_update(const ClientRequest& request, std::uint32_t 
     if (Status status = validate_subscription_key(key); !status.is_ok()) {
       return status;
     }
-    if (get_key_shard(key, shard_count) != request.shard) {
+    if (!shards.has_data_shard(request.shard) || !shards.may_route_key(request.shard, key)) {
       return make_error(ErrorCode::InvalidArgument, "key {} is not in shard {}", quote_bytes(key),
                         request.shard);
     }

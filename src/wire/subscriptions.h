@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/shard_table.h"
 #include "tandemkv/notification.h"
 #include "wire/log_anchor.h"
 #include "wire/messages.h"
@@ -80,6 +81,6 @@ void copy_changes(const std::vector<ChangeView>& views, std::vector<Change>& cha
 
 Status validate_subscription_key(std::string_view key);
 // Returns InvalidArgument unless request has a well-formed update with keys of its shard.
-Status validate_subscription_update(const ClientRequest& request, std::uint32_t shard_count);
+Status validate_subscription_update(const ClientRequest& request, const ShardTable& shards);
 
 }  // namespace tandemkv

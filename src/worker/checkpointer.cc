@@ -133,7 +133,7 @@ void Checkpointer::record_progress() {
   // The metadata shard is last and nearly empty, so it gets no share of the time.
   const bool has_metadata_shard =
       !remaining_replicas_.empty() &&
-      remaining_replicas_.front()->get_shard() == environment_.metadata_shard;
+      remaining_replicas_.front()->get_shard() == environment_.shards.get_metadata_shard();
   const double written_count =
       static_cast<double>(replica_count_ - remaining_replicas_.size()) - unwritten_share;
   const std::size_t total_count =

@@ -108,7 +108,7 @@ void DamageHandler::rewrite_metadata() {
     return;
   }
   StoreBatch deletions;
-  for (ShardId shard{}; shard <= environment_.metadata_shard; shard = get_successor(shard)) {
+  for (ShardId shard{}; environment_.shards.has_shard(shard); shard = get_successor(shard)) {
     if (Replica* const replica = replicas_.find_replica(shard)) {
       replica->get_integrity().write_to_store();
     } else {

@@ -126,9 +126,9 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
     return make_error(ErrorCode::Overloaded, "{} queries of the history wait", max_job_count);
   }
   for (const ChangeCursor& cursor : query.cursors) {
-    if (cursor.shard >= environment_.metadata_shard) {
+    if (!environment_.shards.has_data_shard(cursor.shard)) {
       return make_error(ErrorCode::InvalidArgument, "shard={} is not below shard_count={}",
-                        cursor.shard, environment_.metadata_shard);
+                        cursor.shard, environment_.shards.get_data_shard_count());
     }
   }
   const auto pending = std::make_shared<PendingQuery>(
@@ -158,7 +158,7 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
 // A strong read completes only if a quorum is in the term of its reply after the read began (S5).
 void HistoryReader::confirm_leader(ChangeCursor& cursor, std::function<void()> callback) {
   if (probe_keys_.empty()) {
-    probe_keys_ = make_key_per_shard(to_integer(environment_.metadata_shard));
+    probe_keys_ = environment_.shards.make_key_per_shard();
   }
   const auto probe = std::make_shared<Request>();
   probe->get_field(std::string(history_probe_prefix) + probe_keys_[to_integer(cursor.shard)],

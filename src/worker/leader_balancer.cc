@@ -58,7 +58,7 @@ void LeaderBalancer::measure_load() {
           (count - std::exchange(record.request_count, count)) * 1000000 / elapsed.count();
       record.request_rate = (7 * record.request_rate + rate) / 8;
     }
-    if (replica->get_shard() != environment_.metadata_shard) {
+    if (replica->get_shard() != environment_.shards.get_metadata_shard()) {
       load.request_rate += record.request_rate;
       load.leader_load += std::max(record.request_rate, min_shard_load);
     }
@@ -81,7 +81,7 @@ LeaderChoice LeaderBalancer::choose_target(const Replica& replica) {
   }
   const auto describe_node = [&](NodeId node) -> LeaderCandidate {
     const PeerState& peer = environment_.peers.get_peer(node);
-    if (replica.get_shard() == environment_.metadata_shard) {
+    if (replica.get_shard() == environment_.shards.get_metadata_shard()) {
       return {node, state.get_leader_priority(node)};
     }
     return {node, state.get_leader_priority(node), peer.load.request_rate, peer.load.leader_load,
@@ -97,9 +97,10 @@ LeaderChoice LeaderBalancer::choose_target(const Replica& replica) {
       followers.push_back(describe_node(link.node));
     }
   }
-  return choose_leader(
-      describe_node(environment_.node_id), followers,
-      replica.get_shard() == environment_.metadata_shard ? 0 : get_record(replica).request_rate);
+  return choose_leader(describe_node(environment_.node_id), followers,
+                       replica.get_shard() == environment_.shards.get_metadata_shard()
+                           ? 0
+                           : get_record(replica).request_rate);
 }
 
 void LeaderBalancer::start_moves() {
@@ -182,7 +183,7 @@ void LeaderBalancer::warm_successor(const Replica& replica) {
   const std::vector<NodeId>& placement = replica.get_raft_state().get_placement();
   ShardRecord& record = get_record(replica);
   if (placement.size() == 1 || record.request_rate == 0 ||
-      replica.get_shard() == environment_.metadata_shard) {
+      replica.get_shard() == environment_.shards.get_metadata_shard()) {
     return;
   }
   const bool is_first_usable =

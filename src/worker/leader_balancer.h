@@ -15,7 +15,7 @@ class LeaderBalancer {
       : environment_(environment),
         replicas_(replicas),
         warmer_(environment, replicas),
-        shards_(to_integer(environment.metadata_shard) + 1) {}
+        shards_(environment.shards.get_id_count()) {}
 
   // Call once per tick.
   void run_timers();

@@ -76,7 +76,7 @@ void ReplicaSet::apply_placement(Replica& replica) {
                     !map_.is_move_source(shard, environment_.node_id);
   // After a power loss, the map that added a replica of the metadata shard may exist only in that
   // shard's log, which then needs this replica's vote.
-  if (to_integer(shard) == by_shard_.size() - 1) {
+  if (shard == environment_.shards.get_metadata_shard()) {
     was_metadata_member_ |= !is_removed;
     is_removed &= was_metadata_member_;
   }

@@ -29,6 +29,7 @@ class ReplicaSet {
   // A node has too many replicas for the CPU cache. This overlaps the misses for all of shards.
   void prefetch_replicas(std::span<const ShardId> shards) const;
 
+  [[nodiscard]] const ShardTable& get_shard_table() const { return environment_.shards; }
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Call after the map has changed.
   void follow_placement();

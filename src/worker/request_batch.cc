@@ -42,7 +42,7 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
   const ClientRequest& request = item.request;
   Decoder decoder(item.encoded_request);
   decoder(item.request);
-  if (!decoder.is_ok() || request.shard > config_.get_metadata_shard()) {
+  if (!decoder.is_ok() || !environment_.shards.has_shard(request.shard)) {
     return false;
   }
   // A later release may have added fields.
@@ -50,7 +50,7 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
   bytes_.set_size(bytes_.get_size() + (is_copied ? encoded_request.size() : 0));
   item.status =
       request.shard != config_.get_metadata_shard() || rights.is_operator || rights.is_peer
-          ? validate_request(request, config_, item.operations)
+          ? validate_request(request, config_, environment_.shards, item.operations)
           : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
   if (!rights.is_client && item.status.is_ok() &&
       (request.kind == RequestKind::DeferCancellation ||

@@ -15,6 +15,7 @@ namespace tandemkv {
 
 Worker::Worker(const WorkerEnvironment& environment)
     : config_(environment.config),
+      shard_table_(config_.shard_count),
       wal_(environment.wal),
       memory_budget_(environment.memory_budget),
       cache_account_{.large_value_bytes = config_.settings.large_value_bytes,
@@ -51,7 +52,7 @@ Worker::Worker(const WorkerEnvironment& environment)
                    wal_history_,
                    counters_,
                    scratch_,
-                   config_.get_metadata_shard()},
+                   shard_table_},
       replicas_(environment_, environment.map),
       request_batch_(environment_, config_, replicas_),
       history_reader_(environment_, wal_, wal_history_, replicas_),
@@ -69,7 +70,7 @@ Worker::Worker(const WorkerEnvironment& environment)
 Result<WalRecovery> Worker::recover_replicas(const NodeMetadata& metadata,
                                              const UsageListener& follow_usage) {
   RecordStore& store = environment_.store;
-  for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
+  for (ShardId shard{}; shard_table_.has_shard(shard); shard = get_successor(shard)) {
     if (const std::optional<std::string> stored = store.read_value(get_shard_metadata_key(shard))) {
       replicas_.open_replica(shard).get_state().recover_metadata(
           decode_trusted<ShardMetadata>(*stored));
@@ -156,7 +157,7 @@ template <typename Message>
 bool Worker::deliver_message(NodeId sender, std::string_view payload) {
   Message message;
   if (get_frame_type<MessageType>(payload) != Message::type || !decode_frame(payload, message) ||
-      message.shard > config_.get_metadata_shard()) {
+      !shard_table_.has_shard(message.shard)) {
     return false;
   }
   if constexpr (std::same_as<Message, ScrubRequest>) {

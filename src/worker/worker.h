@@ -118,6 +118,7 @@ class Worker {
   void handle_stream_reply(NodeId sender, const StreamReply& stream_reply);
 
   const ClusterConfig& config_;
+  ShardTable shard_table_;
   Wal& wal_;
   Counters counters_;
   MemoryBudget& memory_budget_;

@@ -10,7 +10,7 @@ namespace {
 TEST(RequestValidationTest, RefusesStrongWriteThatWouldBeReplayedAsPrepare) {
   std::vector<Operation> operations;
   const ClientRequest request{.kind = RequestKind::StrongWrite, .transactions = {TransactionId{}}};
-  EXPECT_THAT(validate_request(request, {}, operations).message,
+  EXPECT_THAT(validate_request(request, {}, ShardTable(1), operations).message,
               testing::HasSubstr("the transaction of a request"));
 }
 
@@ -47,7 +47,7 @@ TEST(RequestValidationTest, AcceptsOnlyDistinctOtherShardsAsParticipants) {
                              .shard = shard,
                              .operations = read.get_encoded_operations(),
                              .participants = std::move(participants)},
-                            config, operations)
+                            config, ShardTable(config.shard_count), operations)
         .is_ok();
   };
   for (const RequestKind kind : {RequestKind::StrongWrite, RequestKind::Witness}) {
@@ -58,6 +58,30 @@ TEST(RequestValidationTest, AcceptsOnlyDistinctOtherShardsAsParticipants) {
   }
 }
 
+TEST(RequestValidationTest, AcceptsMovedKeyAtParentAndChildAsParticipant) {
+  const Request read = Request().get_field("key", "field");
+  ClusterConfig config;
+  config.shard_count = 2;
+  ShardTable shards(config.shard_count);
+  const ShardId parent = shards.get_key_shard("key");
+  const ShardId other{1 - to_integer(parent)};
+  const ShardId child = shards.add_split(get_key_hash("key")).value();
+  std::vector<Operation> operations;
+  const auto is_valid = [&](ShardId shard, std::vector<ShardId> participants) {
+    return validate_request({.kind = RequestKind::StrongWrite,
+                             .shard = shard,
+                             .operations = read.get_encoded_operations(),
+                             .participants = std::move(participants)},
+                            config, shards, operations)
+        .is_ok();
+  };
+  EXPECT_TRUE(is_valid(child, {parent, other}));
+  EXPECT_TRUE(is_valid(parent, {child}));  // A retry must reach the stored result (R3).
+  EXPECT_FALSE(is_valid(other, {}));
+  EXPECT_FALSE(is_valid(child, {shards.get_metadata_shard()}));
+  EXPECT_FALSE(is_valid(child, {get_successor(child)}));
+}
+
 TEST(RequestValidationTest, LimitsTheTransactionsOfARequest) {
   ClusterConfig config;
   config.shard_count = 1;
@@ -66,9 +90,11 @@ TEST(RequestValidationTest, LimitsTheTransactionsOfARequest) {
        {RequestKind::ConfirmRelease, RequestKind::DiscardResults, RequestKind::Cancel}) {
     ClientRequest request{.kind = kind};
     request.transactions.resize(max_transaction_id_count);
-    EXPECT_TRUE(validate_request(request, config, operations).is_ok());
+    EXPECT_TRUE(
+        validate_request(request, config, ShardTable(config.shard_count), operations).is_ok());
     request.transactions.emplace_back();
-    EXPECT_FALSE(validate_request(request, config, operations).is_ok());
+    EXPECT_FALSE(
+        validate_request(request, config, ShardTable(config.shard_count), operations).is_ok());
   }
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/keys.h"
+#include "common/shard_table.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -96,7 +97,8 @@ class FenceScenario : public ScenarioTest {
   [[nodiscard]] Request make_keyed_increment(ShardId key_shard) const {
     return Request()
         .increment_field(get_key(), "coins", 5)
-        .set_idempotency_key(make_key_per_shard(options_.shard_count)[to_integer(key_shard)], 1h);
+        .set_idempotency_key(
+            ShardTable(options_.shard_count).make_key_per_shard()[to_integer(key_shard)], 1h);
   }
   static TestSession open_unrecorded_session(const TestSession& session) {
     return {session.client, session.client->open_unrecorded_session()};

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "common/keys.h"
+#include "common/shard_table.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -29,7 +30,7 @@ class IdempotencyScenario : public ScenarioTest {
   }
 
   [[nodiscard]] std::string make_idempotency_key(ShardId shard) const {
-    return make_key_per_shard(options_.shard_count)[to_integer(shard)] + "order";
+    return ShardTable(options_.shard_count).make_key_per_shard()[to_integer(shard)] + "order";
   }
 
   // A second execution would fail at the condition.

@@ -1,6 +1,7 @@
 // X8: idempotency keys need no round of clocks, and get their deadlines afterwards.
 
 #include "common/keys.h"
+#include "common/shard_table.h"
 #include "tests/simulator/expiry_fixture.h"
 #include "wire/key_deadline.h"
 
@@ -16,7 +17,7 @@ class KeyDeadlineScenario : public ExpiryScenario {
   }
 
   [[nodiscard]] std::string make_idempotency_key(ShardId shard) const {
-    return make_key_per_shard(options_.shard_count)[to_integer(shard)] + "order";
+    return ShardTable(options_.shard_count).make_key_per_shard()[to_integer(shard)] + "order";
   }
   [[nodiscard]] Request make_payment(std::chrono::milliseconds time_to_live,
                                      ShardId key_shard = first_shard) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/keys.h"
+#include "common/shard_table.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -15,7 +16,7 @@ class RoundTripScenario : public ScenarioTest {
   void SetUp() override {
     options_.shard_count = 3;
     start_cluster();
-    tags_ = make_key_per_shard(options_.shard_count);
+    tags_ = ShardTable(options_.shard_count).make_key_per_shard();
     SimulatedClient* const client = open_session().client;
     session_ = {client, client->open_unrecorded_session()};
     get_network().set_conditions({.min_latency = round_trip / 2, .max_latency = round_trip / 2});

@@ -362,8 +362,9 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     }
     status.is_healthy &= status.shards.back().problem.empty();
   }
-  status.metadata_shard = status.shards.back();
-  status.shards.pop_back();
+  const auto metadata_shard = status.shards.begin() + to_integer(map.get_metadata_shard());
+  status.metadata_shard = std::move(*metadata_shard);
+  status.shards.erase(metadata_shard);
   keep_hottest_keys(status.hot_keys, max_hot_key_count);
   return status;
 }

@@ -84,7 +84,10 @@ struct ClusterStatus {
 
   // Precondition: shard is a data shard or the metadata shard.
   [[nodiscard]] const ShardStatus& get_shard(ShardId shard) const {
-    return to_integer(shard) < shards.size() ? shards[to_integer(shard)] : metadata_shard;
+    if (shard == metadata_shard.shard) {
+      return metadata_shard;
+    }
+    return shards[to_integer(shard) - (shard > metadata_shard.shard ? 1 : 0)];
   }
 };
 

@@ -23,7 +23,8 @@ constexpr Duration confirmation_timeout = std::chrono::milliseconds(200);
 
 bool is_valid(const ClusterDescription& description) {
   return description.shard_count > 0 &&
-         description.map.placement.size() == std::size_t{description.shard_count} + 1 &&
+         description.shard_count < description.map.placement.size() &&
+         description.map.has_shards_of(ShardTable(description.shard_count)) &&
          !description.map.nodes.empty();
 }
 

@@ -26,8 +26,7 @@ constexpr Duration max_throttle_duration = std::chrono::hours(24);
 // Sends an error and returns null unless node leads the shard in arguments.
 RaftLeader* find_leader(const Node& node, const Json& arguments, const AdminResponder& responder) {
   const ShardId shard = arguments.at("shard");
-  const Replica* replica =
-      shard <= node.get_config().get_metadata_shard() ? node.find_replica(shard) : nullptr;
+  const Replica* replica = node.find_replica(shard);
   if (replica == nullptr || replica->get_raft_leader() == nullptr) {
     responder.send_error(make_error(ErrorCode::Unavailable, "does not lead shard {}", shard));
     return nullptr;

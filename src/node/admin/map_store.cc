@@ -94,7 +94,7 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
           (shards && !decode_fields(*shards, map.unconverted_shards)) ||
           (upgraded_nodes &&
            !decode_fields(*upgraded_nodes, map.upgraded_nodes, map.searched_shards)) ||
-          map.placement.size() != node_.get_config().shard_count + 1) {
+          !map.has_shards_of(node_.get_shard_table())) {
         callback(make_error(
             ErrorCode::IoError,
             "record {} of the metadata shard is no valid cluster map, so version={} stays in use",

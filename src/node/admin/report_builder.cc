@@ -55,7 +55,7 @@ std::vector<HotKey> find_hot_keys(const Node& node) {
     if (const KeyRate requests = request_rates[key];
         std::max(requests.sample_count, work.sample_count) >= min_hot_sample_count) {
       keys.push_back({absl::CHexEscape({key.data(), key.size()}),
-                      get_key_shard(key, node.get_config().shard_count), requests.per_second,
+                      node.get_shard_table().get_key_shard(key), requests.per_second,
                       (work.per_second + requests.per_second * request_work) *
                           nanoseconds_per_work_unit / 1000});
     }

@@ -37,9 +37,7 @@ class WorkScheduler {
       : settings_(config.settings),
         clock_(clock),
         cache_(cache),
-        slice_work_(2 * config.settings.slice_cell_count),
-        waiter_shards_(config.get_metadata_shard()),
-        slice_shards_(config.get_metadata_shard()) {}
+        slice_work_(2 * config.settings.slice_cell_count) {}
 
   [[nodiscard]] std::size_t get_slice_work() const { return slice_work_; }
 

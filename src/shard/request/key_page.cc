@@ -18,12 +18,12 @@ std::size_t get_cost(std::string_view key, KeyPage::Source source) {
 
 }  // namespace
 
-KeyPage::KeyPage(const Operation& operation, std::uint32_t shard_count)
+KeyPage::KeyPage(const Operation& operation, const ShardTable& shards)
     : key_prefix_(operation.field),
       max_key_count_(std::min(operation.integer, max_scan_key_count)),
-      shard_count_(shard_count),
+      shards_(shards),
       lists_deadlines_(operation.key == deadline_scan_mode) {
-  const ScanCursor start = *find_scan_start(operation, shard_count);
+  const ScanCursor start = *find_scan_start(operation, shards);
   shard_ = start.shard;
   previous_key_ = start.last_key;
 }
@@ -72,10 +72,11 @@ std::optional<ScanCursor> KeyPage::find_next_cursor() const {
   if (last_key_) {
     return ScanCursor{shard_, *last_key_};
   }
-  if (to_integer(shard_) + 1 == shard_count_ || find_prefix_shard(key_prefix_, shard_count_)) {
+  const std::optional<ShardId> next_shard = shards_.find_next_shard(shard_);
+  if (!next_shard || shards_.find_prefix_shard(key_prefix_)) {
     return std::nullopt;
   }
-  return ScanCursor{get_successor(shard_)};
+  return ScanCursor{*next_shard};
 }
 
 std::string_view KeyPage::build_result(std::string_view read_result) {

@@ -22,7 +22,7 @@ class KeyPage {
   };
 
   // Precondition: operation is valid.
-  KeyPage(const Operation& operation, std::uint32_t shard_count);
+  KeyPage(const Operation& operation, const ShardTable& shards);
 
   [[nodiscard]] const std::string& get_key_prefix() const { return key_prefix_; }
   [[nodiscard]] const std::string& get_previous_key() const { return previous_key_; }
@@ -47,7 +47,7 @@ class KeyPage {
 
   const std::string key_prefix_;
   const std::size_t max_key_count_;
-  const std::uint32_t shard_count_;
+  const ShardTable& shards_;
   const bool lists_deadlines_;
   ShardId shard_{};
   std::string previous_key_;

@@ -76,7 +76,7 @@ std::size_t KeyScanner::run_slice(std::size_t max_work) {
 void KeyScanner::start_page(const Waiter& waiter) {
   const auto request = decode_trusted<ClientRequest>(waiter.encoded_request);
   page_ = std::make_shared<KeyPage>(decode_unchecked_operations(request.operations).front(),
-                                    to_integer(environment_.metadata_shard));
+                                    environment_.shards);
   waiter_id_ = waiter.id;
   std::int64_t visit_count = 0;  // Includes the keys that no scan lists.
   for (auto key = index_.lower_bound(std::max(page_->get_key_prefix(), page_->get_previous_key()));

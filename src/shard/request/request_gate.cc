@@ -81,7 +81,7 @@ AdmissionResult RequestGate::request_admission(Attempt& attempt, const Demand& d
        .backlog = demand.entry ? get_backlog() : ShardBacklog(),
        .held_count = demand.holds_request ? queues_.get_waiters().size() : replies_.get_size(),
        .is_out_of_space = demand.entry && leader_.get_progress().is_out_of_space() &&
-                          raft_.get_shard() != environment_.metadata_shard});
+                          raft_.get_shard() != environment_.shards.get_metadata_shard()});
 }
 
 Waiter* RequestGate::suspend_attempt(Attempt& attempt, bool loads_records) {

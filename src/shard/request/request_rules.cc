@@ -362,8 +362,8 @@ void RequestRules::run_write(Attempt& attempt) {
 
 bool RequestRules::refuse_outdated_write(const Attempt& attempt) {
   const ClientRequest& request = attempt.request;
-  const bool is_causal =
-      request.kind == RequestKind::CausalWrite && request.shard != environment_.metadata_shard;
+  const bool is_causal = request.kind == RequestKind::CausalWrite &&
+                         request.shard != environment_.shards.get_metadata_shard();
   if (!is_causal && request.settings_version_bound == 0) {
     return false;
   }

@@ -23,9 +23,9 @@ constexpr std::uint64_t creation_time_allowance_ms = std::uint64_t{1} << 51;
 constexpr std::uint64_t max_clock_difference_ms = std::uint64_t{1} << 42;  // 139 years.
 constexpr std::uint64_t max_sequence = std::uint64_t{1} << 62;
 
-Status validate_key_scan(const ClientRequest& request, const ClusterConfig& config,
+Status validate_key_scan(const ClientRequest& request, const ShardTable& shards,
                          const Operation& operation) {
-  const Result<ScanCursor> start = find_scan_start(operation, config.shard_count);
+  const Result<ScanCursor> start = find_scan_start(operation, shards);
   if (start.is_ok() &&
       (start->shard != request.shard ||
        (request.kind != RequestKind::CausalRead && request.kind != RequestKind::StrongRead))) {
@@ -35,14 +35,13 @@ Status validate_key_scan(const ClientRequest& request, const ClusterConfig& conf
 }
 
 Status validate_operations(const ClientRequest& request, const ClusterConfig& config,
-                           Operations operations) {
+                           const ShardTable& shards, Operations operations) {
   if (operations.front().kind == OperationKind::ScanKeys) [[unlikely]] {
-    return validate_key_scan(request, config, operations.front());
+    return validate_key_scan(request, shards, operations.front());
   }
   std::string_view previous_key;
   for (const Operation& operation : operations) {
-    if (operation.key != previous_key && request.shard != config.get_metadata_shard() &&
-        get_key_shard(operation.key, config.shard_count) != request.shard) {
+    if (operation.key != previous_key && !shards.may_route_key(request.shard, operation.key)) {
       return make_error(invalid, "key {} is not in shard {}", quote_bytes(operation.key),
                         request.shard);
     }
@@ -72,33 +71,33 @@ bool has_valid_part_list(const ClientRequest& request) {
 }
 
 // T4 keeps the list, and sends one request for each item.
-bool has_valid_participants(const ClientRequest& request, const ClusterConfig& config) {
-  if (request.participants.empty() || request.participants.size() >= config.shard_count) {
+bool has_valid_participants(const ClientRequest& request, const ShardTable& table) {
+  if (request.participants.empty() || request.participants.size() >= table.get_data_shard_count()) {
     return request.participants.empty();
   }
   absl::InlinedVector<ShardId, 8> shards(request.participants.begin(), request.participants.end());
   shards.push_back(request.shard);
   absl::c_sort(shards);
   return absl::c_adjacent_find(shards) == shards.end() &&
-         shards.back() < config.get_metadata_shard();
+         absl::c_all_of(shards, [&](ShardId shard) { return table.has_data_shard(shard); });
 }
 
 }  // namespace
 
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,
-                        std::vector<Operation>& operations) {
+                        const ShardTable& shards, std::vector<Operation>& operations) {
   using enum RequestKind;
   operations.clear();  // Those of an earlier request may point to freed bytes.
   const RequestKind kind = request.kind;
   if (kind < CausalRead || kind > ReadTime) {
     return make_error(invalid, "request kind={} is out of range", kind);
   }
-  if (!has_valid_participants(request, config)) {
+  if (!has_valid_participants(request, shards)) {
     return make_error(invalid, "the {} participants of a request are not distinct other shards",
                       request.participants.size());
   }
   const auto has_decider = [&](const TransactionId& id) {
-    return id.decider < config.get_metadata_shard();
+    return shards.has_data_shard(id.decider);
   };
   if (request.transactions.size() > max_transaction_id_count ||
       (request.max_lock_wait_ms != 0 && request.view.is_set()) ||
@@ -114,13 +113,13 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
     return make_error(invalid, "the transaction of a request of kind={} is malformed", kind);
   }
   if (kind == Subscribe) [[unlikely]] {
-    return validate_subscription_update(request, config.shard_count);
+    return validate_subscription_update(request, shards);
   }
   if (!has_operations(kind)) {
     return {};
   }
   Status status = decode_operations(request.operations, operations);
-  return status.is_ok() ? validate_operations(request, config, operations) : status;
+  return status.is_ok() ? validate_operations(request, config, shards, operations) : status;
 }
 
 Status check_request_counters(const ClientRequest& request, std::int64_t wall_time_ms,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "common/shard_table.h"
 #include "tandemkv/request.h"
 #include "tandemkv/status.h"
 #include "wire/messages.h"
@@ -16,8 +17,9 @@ inline bool has_operations(RequestKind kind) {
 
 // Decodes the request's operations, if its kind has any, and returns InvalidArgument unless it is
 // well-formed. It reads no state, so a leader and its witnesses agree.
+// Precondition: shards.has_shard(request.shard).
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,
-                        std::vector<Operation>& operations);
+                        const ShardTable& shards, std::vector<Operation>& operations);
 
 // A shard adopts the epochs and client ids of requests, and then needs room above them (E3, R7).
 // Under a fixed limit, one request at that limit would put every later request beyond it. So the

@@ -21,10 +21,7 @@ class SnapshotPacer {
 
   // load is this node's, and must outlive the pacer.
   SnapshotPacer(const ClusterConfig& config, const Clock& clock, const NodeLoad& load)
-      : settings_(config.settings),
-        clock_(clock),
-        load_(load),
-        waiting_shards_(config.get_metadata_shard()) {}
+      : settings_(config.settings), clock_(clock), load_(load) {}
 
   [[nodiscard]] static bool is_serving_players(const NodeLoad& load);
   [[nodiscard]] std::size_t get_small_chunk_bytes() const;

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tandemkv {
+
+// See get_key_hash.
+using KeyHash = std::uint32_t;
+
+// Both ends are inclusive, so it is never empty. The default has all hashes.
+struct HashRange {
+  KeyHash first = 0;
+  KeyHash last = UINT32_MAX;
+
+  [[nodiscard]] bool has_hash(KeyHash hash) const { return first <= hash && hash <= last; }
+
+  auto operator<=>(const HashRange&) const = default;
+  static void visit_fields(auto& self, auto& visit) { visit(self.first, self.last); }
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,85 @@
+#pragma once
+
+// Assigns each key to a shard, by contiguous ranges of the keys' hashes.
+//
+// The N founding shards have the ids 0 to N - 1 and equal ranges, and the metadata shard has the id
+// N. A split gives the upper hashes of one shard to a child with the next unused id. Splits happen
+// one at a time, so of two tables of a cluster, one has a prefix of the other's splits.
+// journal/operations/shard-split.md has the design.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/hash_range.h"
+#include "common/keys.h"
+#include "common/types.h"
+
+namespace tandemkv {
+
+class ShardTable {
+ public:
+  // Precondition: founding_count > 0.
+  explicit ShardTable(std::uint32_t founding_count);
+
+  [[nodiscard]] ShardId get_metadata_shard() const { return ShardId{founding_count_}; }
+  [[nodiscard]] std::uint32_t get_data_shard_count() const {
+    return static_cast<std::uint32_t>(starts_.size());
+  }
+  // The size of an array that is indexed by shard. It includes the metadata shard.
+  [[nodiscard]] std::uint32_t get_id_count() const { return get_data_shard_count() + 1; }
+  [[nodiscard]] bool has_shard(ShardId shard) const { return to_integer(shard) < get_id_count(); }
+  [[nodiscard]] bool has_data_shard(ShardId shard) const {
+    return has_shard(shard) && shard != get_metadata_shard();
+  }
+  // In ascending order of their ids.
+  [[nodiscard]] std::vector<ShardId> list_data_shards() const;
+
+  [[nodiscard]] ShardId get_hash_shard(KeyHash hash) const {
+    return split_hashes_.empty() ? get_founding_shard(hash, founding_count_)
+                                 : starts_[find_start_index(hash)].shard;
+  }
+  [[nodiscard]] ShardId get_key_shard(std::string_view key) const {
+    return get_hash_shard(get_key_hash(key));
+  }
+  // Returns the shard of all keys that start with key_prefix, if it has a complete {tag}.
+  [[nodiscard]] std::optional<ShardId> find_prefix_shard(std::string_view key_prefix) const;
+  // Returns the shards that can have a key with key_prefix, in ascending order of their ids.
+  [[nodiscard]] std::vector<ShardId> list_prefix_shards(std::string_view key_prefix) const;
+
+  // Precondition of these two: has_data_shard(shard).
+  [[nodiscard]] HashRange get_range(ShardId shard) const;
+  // Returns the shard whose range follows that of shard.
+  [[nodiscard]] std::optional<ShardId> find_next_shard(ShardId shard) const;
+  // True if key was in shard at its creation, so that a client with an earlier table may send it
+  // there. The metadata shard takes any key. Precondition: has_shard(shard).
+  [[nodiscard]] bool may_route_key(ShardId shard, std::string_view key) const {
+    return initial_ranges_[to_integer(shard)].has_hash(get_key_hash(key));
+  }
+
+  // Returns one key of each data shard, indexed by shard. Each is a key tag, such as "{12}".
+  [[nodiscard]] std::vector<std::string> make_key_per_shard() const;
+
+  // The first hash of each child, in ascending order of their ids.
+  [[nodiscard]] const std::vector<KeyHash>& get_split_hashes() const { return split_hashes_; }
+  // Gives the hashes from first_hash to the end of its shard to a child, and returns that. Returns
+  // nothing, and has no effect, if a shard starts at first_hash.
+  std::optional<ShardId> add_split(KeyHash first_hash);
+
+ private:
+  struct RangeStart {
+    KeyHash first_hash = 0;
+    ShardId shard{};
+  };
+
+  [[nodiscard]] std::size_t find_start_index(KeyHash hash) const;
+
+  std::uint32_t founding_count_;
+  std::vector<KeyHash> split_hashes_;
+  std::vector<RangeStart> starts_;         // Sorted by first_hash. The first is 0.
+  std::vector<HashRange> initial_ranges_;  // By shard.
+};
+
+}  // namespace tandemkv
