@@ -14,6 +14,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/hash_range.h"
 #include "simulator/storage/simulated_files.h"
 #include "simulator/storage/simulated_storage.h"
 #include "wal/wal_disk.h"
@@ -27,11 +28,15 @@ using StoreContents = std::map<std::string, std::string, std::less<>>;
 // A read fails if it passes one of these keys, whether or not that has a value.
 using DamagedKeys = std::set<std::string, std::less<>>;
 
+// Generation prefixes, each with a range of its hashes.
+using DeletedHashSet = std::set<std::pair<std::string, HashRange>>;
+
 struct DiskImage {
   std::map<SegmentNumber, std::string> segments;
   std::uint64_t directory_id = 0;  // Change it for a copy in another directory.
   WalBoundary wal_end;             // The end record.
   StoreContents store;
+  DeletedHashSet deleted_hashes;
   DamagedKeys damaged_keys;
   bool has_lost_store = false;
   // With has_table_store: its files, and a batch that they may have although store does not.

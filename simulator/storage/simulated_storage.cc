@@ -119,6 +119,7 @@ void SimulatedStorage::corrupt_store() {
   machine_->durable.segments.clear();  // The WAL is set aside with the store.
   machine_->unsynced_changes.clear();
   machine_->durable.store.clear();
+  machine_->durable.deleted_hashes.clear();
   machine_->durable.table_files = {};
   machine_->durable.interrupted_batch = nullptr;
   machine_->durable.has_lost_store = true;

@@ -27,6 +27,9 @@ ScanResult read_pairs(const DiskImage& disk, const KeyRange& range, std::size_t 
   ScanResult result;
   for (auto pair = disk.store.lower_bound(range.begin);
        pair != disk.store.end() && pair->first < range.end; ++pair) {
+    if (!has_stored_hash(range.hashes, pair->first)) {
+      continue;
+    }
     if (max_pair_count-- == 0 ||
         (!result.pairs.is_empty() && result.pairs.get_size() >= max_bytes)) {
       result.next_key = pair->first;
@@ -51,14 +54,33 @@ Result<ScanResult> read_range(const DiskImage& disk, const KeyRange& range, std:
 
 KeyRange get_key_range(std::string_view key) { return {std::string(key), std::string(key) + '\0'}; }
 
+bool has_deleted_hash(const DiskImage& disk, std::string_view key) {
+  return std::ranges::any_of(disk.deleted_hashes, [&](const auto& item) {
+    return key.starts_with(item.first) && has_stored_hash(item.second, key);
+  });
+}
+
 void apply_batch(DiskImage& disk, const StoreBatch& batch) {
   for (const KeyRange& range : batch.deleted_ranges) {
+    if (!range.hashes.is_full()) {
+      disk.deleted_hashes.emplace(range.begin, range.hashes);
+      std::erase_if(disk.store,
+                    [&](const auto& pair) { return has_deleted_hash(disk, pair.first); });
+    }
+  }
+  for (const KeyRange& range : batch.deleted_ranges) {
+    if (!range.hashes.is_full()) {
+      continue;
+    }
+    std::erase_if(disk.deleted_hashes, [&](const auto& item) {
+      return range.begin <= item.first && item.first < range.end;
+    });
     disk.store.erase(disk.store.lower_bound(range.begin), disk.store.lower_bound(range.end));
     disk.damaged_keys.erase(disk.damaged_keys.lower_bound(range.begin),
                             disk.damaged_keys.lower_bound(range.end));
   }
   for (const auto& [key, value] : sort_pairs(batch.pairs.get_view())) {
-    if (value.empty()) {
+    if (value.empty() || has_deleted_hash(disk, key)) {
       disk.store.erase(std::string(key));
     } else {
       disk.store[std::string(key)] = value;
@@ -93,12 +115,24 @@ Result<Value> check_tables(SimulatedMachine& machine, std::string_view key, Resu
   return expected;
 }
 
+// True if each range of right is within one of left.
+bool has_ranges(const DeletedHashSet& left, const DeletedHashSet& right) {
+  return std::ranges::all_of(right, [&](const auto& inner) {
+    return std::ranges::any_of(left, [&](const auto& outer) {
+      return outer.first == inner.first && outer.second.has_range(inner.second);
+    });
+  });
+}
+
 // Returns the highest generation of the table store.
 std::uint32_t open_tables(SimulatedMachine& machine) {
   DiskImage& disk = machine.durable;
   machine.tables = std::make_shared<SimulatedTables>(disk.table_files, machine.random());
   if (!std::exchange(disk.has_table_files, true)) {
     StoreBatch batch;
+    for (const auto& [group, hashes] : disk.deleted_hashes) {
+      batch.deleted_ranges.emplace_back(get_prefix_range(group)).hashes = hashes;
+    }
     for (const auto& [key, value] : disk.store) {
       encode_fields(batch.pairs, StorePair{key, value});
     }
@@ -111,7 +145,15 @@ std::uint32_t open_tables(SimulatedMachine& machine) {
   CHECK_INVARIANT(contents.is_ok(), "the table store is unreadable after a restart: {}",
                   contents.get_status().message);
   const auto matches_model = [&] {
-    return is_equal(*contents, read_pairs(disk, all_keys, SIZE_MAX, SIZE_MAX));
+    DeletedHashSet deleted_hashes;
+    for (const auto& [group, hashes] : store.catalog.get_deleted_hashes()) {
+      for (const HashRange& range : hashes.ranges) {
+        deleted_hashes.emplace(group, range);
+      }
+    }
+    return is_equal(*contents, read_pairs(disk, all_keys, SIZE_MAX, SIZE_MAX)) &&
+           has_ranges(deleted_hashes, disk.deleted_hashes) &&
+           has_ranges(disk.deleted_hashes, deleted_hashes);
   };
   if (const auto batch = std::exchange(disk.interrupted_batch, nullptr);
       batch && !matches_model()) {
@@ -135,6 +177,7 @@ std::uint32_t recover_store(SimulatedMachine& machine) {
     add_key(key);
   }
   std::ranges::for_each(disk.damaged_keys, add_key);
+  std::ranges::for_each(disk.deleted_hashes, add_key, &DeletedHashSet::value_type::first);
   return generation;
 }
 

@@ -12,6 +12,10 @@ struct HashRange {
   KeyHash first = 0;
   KeyHash last = UINT32_MAX;
 
+  [[nodiscard]] bool is_full() const { return first == 0 && last == UINT32_MAX; }
+  [[nodiscard]] bool has_range(const HashRange& other) const {
+    return first <= other.first && other.last <= last;
+  }
   [[nodiscard]] bool has_hash(KeyHash hash) const { return first <= hash && hash <= last; }
 
   auto operator<=>(const HashRange&) const = default;

@@ -17,6 +17,9 @@ inline constexpr std::string_view obsolete_record_prefix = "tandemkv:gateway:v1:
 // See shard/state/result_record.h. No request may name a key with this prefix.
 inline constexpr std::string_view result_record_prefix = "\xFF\xFFtandemkv:result:";
 
+// In such a key of a child shard, it precedes the first hash of that shard in decimal.
+inline constexpr char result_hash_separator = '@';
+
 // The commands restore, import and delete-prefix of release 0.3 stored counters with this prefix.
 inline constexpr std::string_view fence_record_prefix = "\xFF\xFFtandemkv:fence:";
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/byte_buffer.h"
+#include "common/hash_range.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
 
@@ -32,10 +33,15 @@ struct StorePair {
 struct KeyRange {
   std::string begin;
   std::string end;
+  // Scans and deletions pass over the keys for which get_stored_hash is outside this range. It
+  // selects one of the replicas that share a generation after a split.
+  HashRange hashes;
 };
 
 struct StoreBatch {
-  // Whole generations that are never read again, except through an earlier StoreSnapshot.
+  // Whole generations that are never read again, except through an earlier StoreSnapshot. Or some
+  // hashes of exactly one generation: pairs with those then have no effect until all of it is
+  // deleted.
   std::vector<KeyRange> deleted_ranges;
   ByteBuffer pairs;  // Encoded StorePairs in any order. The last one of a key wins.
   // Unless it is null, the store calls it beside the event loop to append further pairs. While it

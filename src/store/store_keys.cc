@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/keys.h"
 #include "store/cell_names.h"
 #include "wire/codec.h"
 
@@ -31,6 +32,18 @@ std::string get_shard_key(char tag, ShardId shard) {
   std::string key = std::string(metadata_prefix) + tag;
   append_big_endian(key, to_integer(shard), 2);
   return key;
+}
+
+// The key of a founding shard's result has no hash. That shard has the lowest range of its
+// generation, so its replica can claim all lower hashes too.
+KeyHash get_record_hash(std::string_view key) {
+  if (!key.starts_with(result_record_prefix)) {
+    return get_key_hash(key);
+  }
+  const std::size_t separator = key.find(result_hash_separator);
+  return separator == std::string_view::npos
+             ? 0
+             : static_cast<KeyHash>(parse_integer(key.substr(separator + 1)).value_or(0));
 }
 
 }  // namespace
@@ -123,6 +136,20 @@ std::string get_record_key(std::string_view store_key) {
       get_record_prefix_size(store_key) - key_terminator.size() - record_key_offset;
   return absl::StrReplaceAll({store_key.data() + record_key_offset, size},
                              {{{"\0\xFF", 2}, {"\0", 1}}});
+}
+
+KeyHash get_stored_hash(std::string_view store_key) {
+  if (const std::size_t size = get_record_prefix_size(store_key); size > 0) {
+    const std::string_view escaped_key =
+        store_key.substr(record_key_offset, size - key_terminator.size() - record_key_offset);
+    return escaped_key.find('\0') == std::string_view::npos
+               ? get_record_hash(escaped_key)
+               : get_record_hash(get_record_key(store_key));
+  }
+  return store_key.size() >= record_key_offset &&
+                 store_key[generation_prefix_bytes] == expiry_section
+             ? get_record_hash(store_key.substr(record_key_offset))
+             : 0;
 }
 
 KeyRange get_prefix_range(std::string_view prefix) {

@@ -62,6 +62,14 @@ std::size_t get_record_prefix_size(std::string_view store_key);
 // Precondition: get_record_prefix_size(store_key) > 0.
 std::string get_record_key(std::string_view store_key);
 
+// Returns the hash that assigns the record of a cell or expiry index key to one of the replicas
+// that share its generation. That is get_key_hash, except for a stored result (R9), which stays
+// with the shard that wrote it. The result for any other key is 0.
+KeyHash get_stored_hash(std::string_view store_key);
+inline bool has_stored_hash(HashRange hashes, std::string_view store_key) {
+  return hashes.is_full() || hashes.has_hash(get_stored_hash(store_key));
+}
+
 // Returns the range of all keys that start with prefix, which has a byte other than 0xFF.
 KeyRange get_prefix_range(std::string_view prefix);
 

@@ -140,6 +140,27 @@ struct Region {
   }
 };
 
+// The deleted parts of a group that several replicas have shared. Reads skip their entries, and
+// merges drop them.
+struct DeletedHashes {
+  std::string group;
+  std::vector<HashRange> ranges;  // In a CatalogEdit, none if the whole group is deleted.
+  FileNumber end_file = 0;        // Merges have dropped the entries from the tables from here on.
+
+  [[nodiscard]] bool has_key(std::string_view key) const {
+    if (ranges.empty()) [[likely]] {
+      return false;
+    }
+    return std::ranges::any_of(ranges, [hash = get_stored_hash(key)](const HashRange& range) {
+      return range.has_hash(hash);
+    });
+  }
+  bool operator==(const DeletedHashes&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.group, self.ranges, self.end_file);
+  }
+};
+
 // One atomic change of the store, or its whole state.
 struct CatalogEdit {
   std::uint64_t sequence = 0;
@@ -148,10 +169,12 @@ struct CatalogEdit {
   std::vector<Region> removed_regions;
   std::vector<TableInfo> tables;  // New ones, and those whose samples have changed.
   std::vector<SliceInfo> added_slices;
+  std::vector<DeletedHashes> deleted_hashes;  // Each replaces that of its group.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sequence, self.next_file, self.highest_generation, self.removed_regions, self.tables,
           self.added_slices);
+    visit.visit_added_if(!self.deleted_hashes.empty(), self.deleted_hashes);
   }
 };
 

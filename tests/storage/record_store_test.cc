@@ -43,6 +43,45 @@ class RecordStoreTest : public testing::Test {
 using Drivers = testing::Types<SimulatedStoreDriver, SimulatedTablesDriver, TableStoreDriver>;
 TYPED_TEST_SUITE(RecordStoreTest, Drivers);
 
+TYPED_TEST(RecordStoreTest, ScansAndDeletesRangesOfHashes) {
+  StoreDriver& driver = this->driver;
+  const std::string group = get_generation_prefix({}, 1);
+  KeyRange lower = get_prefix_range(group);
+  KeyRange upper = lower;
+  lower.hashes.last = INT32_MAX;
+  upper.hashes.first = lower.hashes.last + 1;
+  // Both logs have a result at index 7.
+  const std::string result_key = std::string(result_record_prefix) + "7";
+  Model lower_model{{make_record_prefix(result_key), "parent"}};
+  Model upper_model{
+      {make_record_prefix(fmt::format("{}@{}", result_key, upper.hashes.first)), "child"}};
+  for (int number = 0; number < 300; ++number) {
+    const std::string key = fmt::format(
+        number % 2 == 0 ? fmt::runtime("{}{{{}}}") : fmt::runtime("{}{}"), '\0', number);
+    Model& model = lower.hashes.has_hash(get_key_hash(key)) ? lower_model : upper_model;
+    model[make_record_prefix(key) + "field"] = model[group + expiry_section + key] = "value";
+  }
+  const Pairs lower_pairs(lower_model.begin(), lower_model.end());
+  const Pairs upper_pairs(upper_model.begin(), upper_model.end());
+  driver.write_pairs(lower_pairs);
+  driver.write_pairs(upper_pairs);
+  EXPECT_EQ(driver.scan_pairs(lower, 100), lower_pairs);
+  EXPECT_EQ(driver.scan_pairs(upper, 100), upper_pairs);
+
+  auto snapshot = driver.open_snapshot(upper);
+  driver.write_pairs({}, {upper});
+  EXPECT_EQ(driver.scan_pairs(upper, 100, std::exchange(snapshot, nullptr)), upper_pairs);
+  driver.write_pairs(upper_pairs);  // As a checkpoint that was in progress does.
+  EXPECT_EQ(driver.scan_pairs(get_prefix_range(group), 100), lower_pairs);
+  driver.reopen_store();
+  EXPECT_EQ(driver.scan_pairs(get_prefix_range(group), 100), lower_pairs);
+  EXPECT_THAT(driver.load_pairs(upper_pairs.front().first), IsEmpty());
+
+  driver.write_pairs(upper_pairs, {get_prefix_range(group)});
+  driver.reopen_store();
+  EXPECT_EQ(driver.scan_pairs(get_prefix_range(group), 100), upper_pairs);
+}
+
 TYPED_TEST(RecordStoreTest, ReturnsBufferOfWrittenBatch) {
   const std::string key = get_shard_metadata_key(ShardId{0});
   StoreBatch batch = make_batch({{key, "value"}}, {});

@@ -198,5 +198,33 @@ TEST_F(StoreShapeTest, CompressesNameThatEachListElementRepeats) {
   EXPECT_LT(batch_bytes_, 200 * pairs.size() * 2 / 3);
 }
 
+TEST_F(StoreShapeTest, MergesFreeDeletedHashesOnce) {
+  store_.start_writing();
+  load_records();
+  const std::uint64_t old_bytes = count_store_bytes(*store_.catalog.get_groups());
+  KeyRange range = get_prefix_range(get_generation_prefix({}, 1));
+  range.hashes.last = INT32_MAX;
+  // This step has copied all hashes, so its table must not count as filtered.
+  store_.start_rewrite();
+  ASSERT_FALSE(store_.finish_rewrite());
+  const MergePlan early_plan = store_.plan_merge().value();
+  store_.planner.start_rewrite({});
+  ASSERT_TRUE(writer_.write_batch(make_batch({}, {range})));
+  const MergeStep early_step = merger_.write_step(early_plan);
+  const std::shared_ptr<const GroupList> groups = store_.catalog.get_groups();
+  merger_.commit_step(early_step);
+  EXPECT_EQ(store_.catalog.get_groups(), groups);
+
+  for (int step_count = 0; std::optional<MergePlan> plan = store_.plan_merge(); ++step_count) {
+    ASSERT_LT(step_count, 1000);
+    merger_.commit_step(merger_.write_step(std::move(*plan)));
+  }
+  EXPECT_NEAR(static_cast<double>(count_store_bytes(*store_.catalog.get_groups())) /
+                  static_cast<double>(old_bytes),
+              0.5, 0.05);
+  ASSERT_TRUE(writer_.write_batch(make_batch({}, {range})));
+  EXPECT_FALSE(store_.plan_merge());
+}
+
 }  // namespace
 }  // namespace tandemkv

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "common/check.h"
 #include "common/prefetch.h"
 #include "common/yield_point.h"
 
@@ -17,8 +18,42 @@ constexpr std::size_t typical_entry_bytes = 16;  // Without the value.
 
 bool is_deleted(const StoreBatch& batch, std::string_view group) {
   return std::ranges::any_of(batch.deleted_ranges, [&](const KeyRange& range) {
-    return range.begin <= group && group < range.end;
+    return range.hashes.is_full() && range.begin <= group && group < range.end;
   });
+}
+
+// Nodes repeat their deletions after each start, which must not repeat the merges.
+std::vector<DeletedHashes> list_changed_hashes(const StoreBatch& batch, const StoreCatalog& catalog,
+                                               FileNumber next_file) {
+  const auto& old_hashes = catalog.get_deleted_hashes();
+  absl::btree_map<std::string, DeletedHashes> changes;
+  for (const auto& [group, hashes] : old_hashes) {
+    if (is_deleted(batch, group)) {
+      changes[group] = {group};
+    }
+  }
+  for (const KeyRange& range : batch.deleted_ranges) {
+    const std::string& group = range.begin;
+    if (range.hashes.is_full() || is_deleted(batch, group)) {
+      continue;
+    }
+    CHECK_INVARIANT(
+        group.size() == generation_prefix_bytes && range.end == get_prefix_range(group).end,
+        "the deletion of some hashes from {} is not of one generation", quote_bytes(group));
+    const auto old = old_hashes.find(group);
+    const DeletedHashes hashes = old != old_hashes.end() ? old->second : DeletedHashes{group};
+    if (std::ranges::none_of(
+            hashes.ranges, [&](const HashRange& other) { return other.has_range(range.hashes); })) {
+      DeletedHashes& change = changes.try_emplace(group, hashes).first->second;
+      change.ranges.push_back(range.hashes);
+      change.end_file = next_file;
+    }
+  }
+  std::vector<DeletedHashes> list;
+  for (auto& [group, change] : changes) {
+    list.push_back(std::move(change));
+  }
+  return list;
 }
 
 // Returns the pairs that follow all keys of group, unless they are too few for a lasting table.
@@ -82,7 +117,8 @@ bool BatchWriter::write_batch(const StoreBatch& batch) {
       store_.planner.forget_group(group->prefix);
     }
   }
-  return (edit.tables.empty() && edit.removed_regions.empty()) ||
+  edit.deleted_hashes = list_changed_hashes(batch, catalog, store_.files.next_file);
+  return (edit.tables.empty() && edit.removed_regions.empty() && edit.deleted_hashes.empty()) ||
          catalog.commit_edit(std::move(edit));
 }
 

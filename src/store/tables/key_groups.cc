@@ -132,6 +132,13 @@ void remove_region(GroupList& groups, const Region& region,
   });
 }
 
+void set_deleted_hashes(GroupList& groups, const DeletedHashes& hashes) {
+  if (const KeyGroup* const old_group = find_group(groups, hashes.group);
+      old_group != nullptr && old_group->deleted_hashes != hashes) {
+    replace_group(groups, hashes.group, [&](KeyGroup& group) { group.deleted_hashes = hashes; });
+  }
+}
+
 void add_slices(GroupList& groups, std::span<const Slice> slices_of_one_run) {
   const Slice& first = slices_of_one_run.front();
   for (const Slice& slice : slices_of_one_run) {

@@ -48,6 +48,7 @@ using RunSpan = std::span<const std::shared_ptr<const Run>>;
 struct KeyGroup {
   std::string prefix;
   std::vector<std::shared_ptr<const Run>> runs;  // The oldest first, and at least one.
+  DeletedHashes deleted_hashes;
 
   [[nodiscard]] RunSpan find_runs(RunNumber first_run, RunNumber last_run) const;
   // Returns a region that has all of its entries.
@@ -70,5 +71,7 @@ void remove_region(GroupList& groups, const Region& region,
                    std::vector<std::shared_ptr<Table>>& retired_tables);
 // Precondition: the slices are in key order, and in one gap of their run.
 void add_slices(GroupList& groups, std::span<const Slice> slices_of_one_run);
+// Has no effect if the group has no entries.
+void set_deleted_hashes(GroupList& groups, const DeletedHashes& hashes);
 
 }  // namespace tandemkv

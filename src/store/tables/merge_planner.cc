@@ -34,11 +34,12 @@ constexpr double max_unfinished_tier_pressure = 0.9;
 struct SpaceEstimate {
   double total = 0;
   double garbage = 0;
-  double deleted = 0;    // The part of garbage that deletions have caused.
-  double merged = 0;     // The part of garbage that is outside all slices.
-  double in_values = 0;  // The part of total that is in value files.
-  double pinned = 0;     // The part of total that snapshots keep.
-  double scattered = 0;  // The part of total whose records have cells in newer runs.
+  double deleted = 0;     // The part of garbage that deletions have caused.
+  double merged = 0;      // The part of garbage that is outside all slices.
+  double in_values = 0;   // The part of total that is in value files.
+  double unfiltered = 0;  // The part of total that may have entries of deleted hashes.
+  double pinned = 0;      // The part of total that snapshots keep.
+  double scattered = 0;   // The part of total whose records have cells in newer runs.
 
   [[nodiscard]] double get_live() const { return total - garbage; }
   void add_part(const SpaceEstimate& other, std::size_t divisor = 1) {
@@ -48,6 +49,7 @@ struct SpaceEstimate {
     deleted += share * other.deleted;
     merged += share * other.merged;
     in_values += share * other.in_values;
+    unfiltered += share * other.unfiltered;
     pinned += share * other.pinned;
     scattered += share * other.scattered;
   }
@@ -60,7 +62,7 @@ struct SpaceEstimate {
 };
 
 // The slices of a table get equal parts of it.
-SpaceEstimate estimate_space(std::span<const Slice> slices) {
+SpaceEstimate estimate_space(const KeyGroup& group, std::span<const Slice> slices) {
   SpaceEstimate space;
   yield_if_due(slices.size());
   for (const Slice& slice : slices) {
@@ -71,6 +73,7 @@ SpaceEstimate estimate_space(std::span<const Slice> slices) {
     const double merged = count_bytes(merged_sample);
     space.add_part({total, count_bytes(overwritten_sample) + deleted + merged, deleted, merged,
                     total - static_cast<double>(table.file_bytes),
+                    table.file < group.deleted_hashes.end_file ? total : 0,
                     table.snapshot_count > 0 ? total : 0, total * table.scattered_share},
                    table.slice_count);
   }
@@ -97,7 +100,8 @@ double estimate_live_bytes(const KeyGroup& group, const Region& region, std::siz
   double byte_count = 0;
   for (const auto& run : group.find_runs(region.first_run, region.last_run)) {
     const std::span<const Slice> slices = run->find_slices(region.first_key, region.end_key);
-    byte_count += estimate_space(slices.first(std::min(slices.size(), slice_count))).get_live();
+    byte_count +=
+        estimate_space(group, slices.first(std::min(slices.size(), slice_count))).get_live();
   }
   return byte_count;
 }
@@ -126,7 +130,7 @@ std::vector<Interval> list_intervals(const KeyGroup& group) {
       const std::span overlapped(
           later.begin(), std::ranges::lower_bound(later, std::string_view(slice.end_key), {},
                                                   &Interval::first_key));
-      const SpaceEstimate space = estimate_space({&slice, 1});
+      const SpaceEstimate space = estimate_space(group, {&slice, 1});
       for (Interval& interval : overlapped) {
         interval.space.add_part(space, overlapped.size());
       }
@@ -144,7 +148,7 @@ class GroupPlanner {
         max_temporary_bytes_(max_temporary_bytes),
         progress_(std::move(progress)) {
     for (const auto& run : group->runs) {
-      const SpaceEstimate space = estimate_space(run->slices);
+      const SpaceEstimate space = estimate_space(*group, run->slices);
       run_bytes_.push_back(space.total - space.merged);
       space_.add_part(space);
     }
@@ -365,6 +369,12 @@ std::optional<MergePlan> MergePlanner::plan_merge(const GroupList& groups, const
     }
     if (space.deleted > min_garbage_bytes / 16 || space.garbage > min_local_garbage_bytes) {
       offer_plan(planner.plan_sweep(MergeKind::Cleanup, cleanup_pressure, needs_cleanup), 0);
+    }
+    // The samples do not tell which entries those are, so all older tables are merged.
+    if (space.unfiltered > 0 && space.pinned == 0) {
+      offer_plan(planner.plan_sweep(MergeKind::Cleanup, cleanup_pressure,
+                                    [](const auto& part) { return part.unfiltered > 0; }),
+                 0);
     }
     if (space.in_values > 0 && space.pinned == 0 && max_pressure < conversion_pressure) {
       offer_plan(planner.plan_sweep(MergeKind::Cleanup, conversion_pressure,

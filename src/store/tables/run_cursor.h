@@ -20,6 +20,7 @@ struct ReadOptions {
   // For each run if record_hash is set. Otherwise the runs share it in proportion to their sizes.
   std::size_t readahead_bytes = 0;
   TableAccess access;
+  HashRange hashes;  // As in KeyRange. Cursors ignore it.
 };
 
 // Reads the entries of one run in key order. It blocks. It ends early after an error, so check

@@ -19,6 +19,10 @@ std::vector<std::string> list_file_names(const Table& table) {
   return names;
 }
 
+std::uint32_t get_generation(std::string_view key) {
+  return find_key_owner(key).value_or(KeyOwner{}).generation.value_or(0);
+}
+
 }  // namespace
 
 StoreCatalog::StoreCatalog(StoreFiles& files, const std::vector<CatalogEdit>& edits)
@@ -60,6 +64,9 @@ bool StoreCatalog::write_state() {
       state.added_slices.insert(state.added_slices.end(), run->slices.begin(), run->slices.end());
     }
   }
+  for (const auto& [group, hashes] : deleted_hashes_) {
+    state.deleted_hashes.push_back(hashes);
+  }
   return log_.replace_contents(state);
 }
 
@@ -68,9 +75,11 @@ bool StoreCatalog::commit_edit(CatalogEdit edit) {
   edit.next_file = files_.next_file;
   edit.highest_generation = highest_generation_;
   for (const SliceInfo& slice : edit.added_slices) {
-    edit.highest_generation =
-        std::max(edit.highest_generation,
-                 find_key_owner(slice.first_key).value_or(KeyOwner{}).generation.value_or(0));
+    edit.highest_generation = std::max(edit.highest_generation, get_generation(slice.first_key));
+  }
+  // A new generation with that number would inherit the deleted hashes.
+  for (const DeletedHashes& hashes : edit.deleted_hashes) {
+    edit.highest_generation = std::max(edit.highest_generation, get_generation(hashes.group));
   }
   if (!log_.append_edit(edit)) {
     return false;
@@ -116,6 +125,17 @@ void StoreCatalog::apply_edit(const CatalogEdit& edit) {
       }
     }
     add_slices(*groups, slices);
+  }
+  for (const DeletedHashes& hashes : edit.deleted_hashes) {
+    if (hashes.ranges.empty()) {
+      deleted_hashes_.erase(hashes.group);
+      set_deleted_hashes(*groups, hashes);
+    } else {
+      deleted_hashes_[hashes.group] = hashes;
+    }
+  }
+  for (const auto& [group, hashes] : deleted_hashes_) {
+    set_deleted_hashes(*groups, hashes);
   }
   for (const Table* table : new_tables) {
     count_references(*table);

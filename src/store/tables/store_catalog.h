@@ -30,6 +30,10 @@ class StoreCatalog {
     return std::unique_lock(change_mutex_);
   }
   [[nodiscard]] std::uint32_t get_highest_generation() const { return highest_generation_; }
+  // By group. They outlast its last entry, since a batch may still bring further ones.
+  [[nodiscard]] const absl::btree_map<std::string, DeletedHashes>& get_deleted_hashes() const {
+    return deleted_hashes_;
+  }
   // The newest first.
   [[nodiscard]] std::vector<std::shared_ptr<const Table>> list_tables_before(
       FileNumber end_file, std::size_t max_count) const;
@@ -55,6 +59,7 @@ class StoreCatalog {
   std::uint32_t highest_generation_ = max_format_2_generation;
   absl::btree_map<FileNumber, std::shared_ptr<Table>> tables_;  // Those with a slice.
   std::vector<std::shared_ptr<Table>> retired_tables_;
+  absl::btree_map<std::string, DeletedHashes> deleted_hashes_;
   absl::btree_map<std::string, std::size_t> reference_counts_;  // By file name, of both kinds.
   std::atomic<std::uint64_t> pinned_bytes_ = 0;
 

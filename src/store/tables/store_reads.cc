@@ -36,7 +36,8 @@ Result<ScanResult> read_pairs(StoreFiles& files, const GroupList& groups,
        group != groups.end() && (*group)->prefix < options.end; ++group) {
     MergingCursor cursor(files, (*group)->runs, options);
     for (; const RunCursor* entry = cursor.get_entry(); cursor.advance_entry()) {
-      if (entry->get_payload().empty()) {
+      if (entry->get_payload().empty() || (*group)->deleted_hashes.has_key(entry->get_key()) ||
+          !has_stored_hash(options.hashes, entry->get_key())) {
         continue;
       }
       if (max_pair_count-- == 0 ||
@@ -147,13 +148,15 @@ Result<ScanResult> read_range(StoreFiles& files, const GroupList& groups,
                     {.begin = range.begin,
                      .end = range.end,
                      .readahead_bytes = std::min(max_bytes, max_transfer_bytes),
-                     .access = {snapshot != nullptr ? &files.snapshot_index_cache : nullptr}},
+                     .access = {snapshot != nullptr ? &files.snapshot_index_cache : nullptr},
+                     .hashes = range.hashes},
                     max_bytes, SIZE_MAX);
 }
 
 Result<ScanResult> read_keys(StoreFiles& files, const GroupList& groups, const KeyRange& range,
                              std::size_t max_bytes) {
-  return read_pairs(files, groups, {range.begin, range.end, std::nullopt, load_readahead_bytes},
+  return read_pairs(files, groups,
+                    {range.begin, range.end, std::nullopt, load_readahead_bytes, {}, range.hashes},
                     max_bytes, SIZE_MAX, /*needs_values=*/false);
 }
 
@@ -162,8 +165,9 @@ Result<std::string> read_newest_value(StoreFiles& files, const GroupList& groups
   const KeyGroup* const group = find_group(groups, key);
   Result<std::string> result = std::string();
   const Status status = visit_newest_entry(
-      files, group != nullptr ? RunSpan(group->runs) : RunSpan(), get_key_range(key), access,
-      [&](const RunCursor& entry) {
+      files,
+      group != nullptr && !group->deleted_hashes.has_key(key) ? RunSpan(group->runs) : RunSpan(),
+      get_key_range(key), access, [&](const RunCursor& entry) {
         ValueReader values(files, access);
         const Result<std::string_view> value = values.read_value(entry);
         result = value.is_ok() ? Result(std::string(*value)) : value.get_status();

@@ -118,7 +118,8 @@ Status TableMerger::copy_entries(RunSpan runs, std::uint64_t table_bytes, MergeS
       break;
     }
     // A deletion hides nothing once it has reached the oldest run.
-    if (!has_oldest_run || !entry->get_payload().empty()) {
+    if ((!has_oldest_run || !entry->get_payload().empty()) &&
+        !step.plan.group->deleted_hashes.has_key(entry->get_key())) {
       if (Status status = copy_entry(*entry, values); !status.is_ok()) {
         return status;
       }
@@ -160,8 +161,9 @@ void TableMerger::commit_step(const MergeStep& step) {
   region.end_key = step.end_key;
   const std::shared_ptr<const GroupList> groups = store_.catalog.get_groups();
   const KeyGroup* const group = find_group(*groups, region.group);
-  if (group == nullptr || group->find_runs(region.first_run, region.last_run).empty()) {
-    // A batch has deleted the generation.
+  if (group == nullptr || group->find_runs(region.first_run, region.last_run).empty() ||
+      group->deleted_hashes.ranges != step.plan.group->deleted_hashes.ranges) {
+    // A batch has deleted the generation, or hashes that the output still has.
     if (step.output) {
       store_.files.spare_files.add_file(get_file_name(step.output->table.file, table_extension));
     }
