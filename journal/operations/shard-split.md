@@ -2,7 +2,7 @@
 
 The shard count was fixed for life, and one shard runs on one core. The only relief was a backup and a restore.
 This is the design. It was first reasoned from commit `3fa47af`, and then checked against the code of cluster version 4.
-[Corrections](#what-the-first-design-had-wrong) are at the end. No pause has been measured yet.
+[Corrections](#what-the-first-design-had-wrong) and [state](#state) are at the end. No pause has been measured yet.
 
 ## Outline
 
@@ -95,3 +95,15 @@ Cells are sorted by key, so the halves interleave in every table. `KeyRange` has
 | Nothing about X8 | The parent's queue would assign deadlines to the child's records |
 | Snapshots filter by the replica's range | With metadata from before the entry, the receiver would repeat the split without the child's cells. They filter by the stored range |
 | The metadata shard's id needs a stored field | It follows from the map's placement and splits |
+
+## State
+
+The table, the store, and SP3 to SP7 exist, with the tests of SP2 but not its queueing. Only scenarios call `ShardLeader::append_split`. Clients fail a `Moved` request with `unavailable`.
+SP1, SP8 and SP9 do not exist, so scans, backups and fences would miss a child.
+
+Two known gaps concern SP5:
+
+- It waits for an urgent checkpoint of all shards, which takes far longer than 50 ms on a large node. The parent needs a capture of its own, and the child a warm cache.
+- A replica that gets a snapshot of the parent before it has stored the child needs one of the child too, and is excluded there until then.
+
+With the table, the simulator's fingerprints of seeds 1 to 150 equal those before it.

@@ -323,6 +323,11 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
     case ReplyKind::Expired:
       handle_unusable_id(call, reply);
       break;
+    case ReplyKind::Moved:
+      finish_call(call, {make_error(ErrorCode::Unavailable,
+                                    "a split has moved a key out of shard {}", call.request.shard),
+                         reply});
+      break;
     case ReplyKind::RolledBack:
       finish_call(call, {{ErrorCode::RolledBack, {}}, reply});
       break;

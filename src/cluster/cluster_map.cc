@@ -21,6 +21,20 @@ const ReplicaMove* ClusterMap::find_move(ShardId shard) const {
   return move == moves.rend() ? nullptr : &*move;
 }
 
+bool ClusterMap::has_shards_of(const ShardTable& shards) const {
+  return placement.size() > split_hashes.size() &&
+         get_metadata_shard() == shards.get_metadata_shard() &&
+         std::ranges::mismatch(split_hashes, shards.get_split_hashes()).in1 == split_hashes.end();
+}
+
+const std::vector<NodeId>& ClusterMap::get_placement(ShardId shard,
+                                                     const ShardTable& shards) const {
+  while (to_integer(shard) >= placement.size()) {
+    shard = shards.get_parent(shard);
+  }
+  return placement[to_integer(shard)];
+}
+
 std::uint64_t ClusterMap::get_move_version(ShardId shard) const {
   return to_integer(shard) < move_versions.size() ? move_versions[to_integer(shard)] : version;
 }

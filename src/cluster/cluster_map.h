@@ -88,9 +88,11 @@ struct ClusterMap {
   [[nodiscard]] ShardId get_metadata_shard() const {
     return ShardId{static_cast<std::uint32_t>(placement.size() - split_hashes.size() - 1)};
   }
-  [[nodiscard]] bool has_shards_of(const ShardTable& shards) const {
-    return placement.size() == shards.get_id_count() && split_hashes == shards.get_split_hashes();
-  }
+  // The map may lack the last splits of shards, since a node learns them from its replicas first.
+  [[nodiscard]] bool has_shards_of(const ShardTable& shards) const;
+  // A child that the map lacks is where its parent is.
+  [[nodiscard]] const std::vector<NodeId>& get_placement(ShardId shard,
+                                                         const ShardTable& shards) const;
 
   // These return null if there is no such item.
   [[nodiscard]] const MapNode* find_node(NodeId id) const;

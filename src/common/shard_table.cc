@@ -77,6 +77,7 @@ std::optional<ShardId> ShardTable::add_split(KeyHash first_hash) {
   }
   const ShardId child{get_id_count()};
   initial_ranges_.push_back({first_hash, get_range(starts_[index].shard).last});
+  parents_.push_back(starts_[index].shard);
   starts_.insert(starts_.begin() + static_cast<std::ptrdiff_t>(index) + 1, {first_hash, child});
   split_hashes_.push_back(first_hash);
   return child;

@@ -53,6 +53,10 @@ class ShardTable {
   [[nodiscard]] HashRange get_range(ShardId shard) const;
   // Returns the shard whose range follows that of shard.
   [[nodiscard]] std::optional<ShardId> find_next_shard(ShardId shard) const;
+  // Returns the shard from which shard was split. Precondition: it is a child.
+  [[nodiscard]] ShardId get_parent(ShardId shard) const {
+    return parents_.at(to_integer(shard) - founding_count_ - 1);
+  }
   // True if key was in shard at its creation, so that a client with an earlier table may send it
   // there. The metadata shard takes any key. Precondition: has_shard(shard).
   [[nodiscard]] bool may_route_key(ShardId shard, std::string_view key) const {
@@ -78,6 +82,7 @@ class ShardTable {
 
   std::uint32_t founding_count_;
   std::vector<KeyHash> split_hashes_;
+  std::vector<ShardId> parents_;           // In the same order.
   std::vector<RangeStart> starts_;         // Sorted by first_hash. The first is 0.
   std::vector<HashRange> initial_ranges_;  // By shard.
 };

@@ -247,7 +247,9 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
         reachability_.add_client(connection);
       }
       for (const Replica* replica : worker_.get_replica_set().get_replicas()) {
-        if (replica->get_leader() != nullptr && replica->get_shard() != lookup.shard) {
+        // The client may know no child of a split, and would take its ShardInfo for malformed.
+        if (replica->get_leader() != nullptr && replica->get_shard() != lookup.shard &&
+            replica->get_shard() <= config_.get_metadata_shard()) {
           worker_.get_replica_set().send_shard_info(connection, replica->get_shard());
         }
       }

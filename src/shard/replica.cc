@@ -410,6 +410,12 @@ void Replica::check_confirmation() {
 
 void Replica::run_timers() {
   check_confirmation();
+  // A checkpoint creates the children, and stores the splits that a snapshot has brought (SP5).
+  if (state_.has_unstored_children() || state_.get_committed().get_split().split_hashes.size() >
+                                            environment_.shards.get_split_hashes().size())
+      [[unlikely]] {
+    environment_.checkpoint_signals.request_checkpoint();
+  }
   if (leader_) {
     // A new voter would be a copy of one version, and a removal may erase another (D4).
     raft_.get_leader()->freeze_voters(get_hash_mismatch().is_set());

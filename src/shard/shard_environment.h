@@ -15,6 +15,7 @@
 #include "shard/shard_services.h"
 #include "shard/snapshot/snapshot_pacer.h"
 #include "shard/state/entry.h"
+#include "shard/state/shared_generations.h"
 #include "shard/time/cluster_clock.h"
 #include "store/prefetcher.h"
 #include "store/record_store.h"
@@ -55,6 +56,7 @@ struct ShardEnvironment : RaftEnvironment {
   Counters& counters;
   ScratchBuffers& scratch;
   const ShardTable& shards;
+  SharedGenerations& shared_generations;
 };
 
 }  // namespace tandemkv

@@ -29,7 +29,7 @@ std::string_view get_advice(const RaftState& replica) {
 }  // namespace
 
 void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard) const {
-  send_info(connection, {.shard = shard}, map_.placement[to_integer(shard)]);
+  send_info(connection, {.shard = shard}, map_.get_placement(shard, shards_));
 }
 
 void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState& replica,
@@ -53,7 +53,7 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .recent_leaders = list_recent_leaders(replica),
              .advice = get_advice(replica),
              .logged_term = logged_leaders.empty() ? Term::None : logged_leaders.back().term},
-            view.position.is_set() ? view.get_voters() : map_.placement[to_integer(shard)]);
+            view.position.is_set() ? view.get_voters() : map_.get_placement(shard, shards_));
 }
 
 void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,

@@ -12,12 +12,14 @@ namespace tandemkv {
 // Tells clients where the replicas and the leader of a shard are.
 class ShardInfoSender {
  public:
-  // config, map and addresses refer to the node's current ones.
+  // config, map, shards and addresses refer to the node's current ones.
   ShardInfoSender(Transport& transport, const ClusterConfig& config, const ClusterMap& map,
-                  const AddressBook& addresses, const ClusterClock& cluster_clock)
+                  const ShardTable& shards, const AddressBook& addresses,
+                  const ClusterClock& cluster_clock)
       : transport_(transport),
         config_(config),
         map_(map),
+        shards_(shards),
         addresses_(addresses),
         cluster_clock_(cluster_clock) {}
 
@@ -36,6 +38,7 @@ class ShardInfoSender {
   Transport& transport_;
   const ClusterConfig& config_;
   const ClusterMap& map_;
+  const ShardTable& shards_;
   const AddressBook& addresses_;
   const ClusterClock& cluster_clock_;
 };

@@ -310,6 +310,53 @@ LogIndex ShardLeader::append_marker(std::string_view label) {
   return raft_.get_log().get_last_index();
 }
 
+Status ShardLeader::append_split(KeyHash first_hash) {
+  const ShardId shard = raft_.get_shard();
+  const ShardTable& shards = environment_.shards;
+  if (!environment_.has_cluster_version(4) || shards.get_hash_shard(first_hash) != shard ||
+      shards.get_range(shard).first == first_hash) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "a split needs cluster version 4, and first_hash={} must be in shard {}, but not its first",
+        first_hash, shard);
+  }
+  const ControlState& latest = get_latest();
+  // A lock cannot move, since its transaction names this shard. One of a key prefix has all hashes.
+  const bool has_moving_lock =
+      std::ranges::any_of(latest.get_locks().get_items(), [&](const auto& item) {
+        const std::vector<Operation> operations =
+            decode_unchecked_operations(item.second.operations);
+        return names_key_prefix(operations) ||
+               std::ranges::any_of(operations, [&](const Operation& operation) {
+                 return get_key_hash(operation.key) >= first_hash;
+               });
+      });
+  for (const auto& [is_obstacle, description] :
+       std::initializer_list<std::pair<bool, std::string_view>>{
+           {!leader_.is_serving() || leader_.is_paused(), "its leader does not serve"},
+           {!raft_.is_view_settled(), "its members are changing"},
+           {latest.get_split().split_hashes.size() > shards.get_split_hashes().size(),
+            "its last split is not complete"},
+           {latest.get_hash_mismatch().is_set() || executor_.get_hash_mismatch().is_set() ||
+                get_unreplayed_count() > 0,
+            "it has damaged records"},
+           {environment_.info_sender.has_unconverted_shard(),
+            "keys of release 0.1 await their conversion"},
+           {has_moving_lock, "a transaction has locked a key that would move"}}) {
+    if (is_obstacle) {
+      return make_error(ErrorCode::Conflict, "shard {} cannot split now: {}", shard, description);
+    }
+  }
+  SplitDetail detail{{first_hash, shards.get_range(shard).last},
+                     leader_.get_served_epoch(),
+                     shards.get_split_hashes()};
+  detail.split_hashes.push_back(first_hash);
+  executor_.append_entry({.kind = EntryKind::Split, .detail = encode_to_string(detail)});
+  leader_.expedite_commit(raft_.get_log().get_last_index());
+  leader_.announce_commit(raft_.get_log().get_last_index());
+  return {};
+}
+
 void ShardLeader::append_hash_mismatch(const HashMismatch& mismatch) {
   executor_.append_entry({.kind = EntryKind::HashMismatch, .detail = encode_to_string(mismatch)});
   leader_.expedite_commit(raft_.get_log().get_last_index());

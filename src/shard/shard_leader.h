@@ -62,6 +62,11 @@ class ShardLeader {
   // Replaces the shard's mismatch. Precondition: the leader serves, at cluster version 4.
   void append_hash_mismatch(const HashMismatch& mismatch);
 
+  // SP3: gives the hashes from first_hash on to a child. Returns Conflict if a later call may
+  // succeed. Precondition: the node's table has all earlier splits of the cluster, and no other is
+  // under way.
+  Status append_split(KeyHash first_hash);
+
   [[nodiscard]] const ExpiryScanner& get_expiry_scanner() const { return expiry_scanner_; }
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
   // While there are any, the effects of acknowledged writes may be missing from the log (D7).

@@ -405,6 +405,8 @@ enum class ReplyKind : std::uint8_t {
   Dequeued = 19,
   // X9: to ReadTime. It has only an anchor.
   TimeAnswer = 20,
+  // A final verdict (SP4): a committed split has given one of the keys to another shard.
+  Moved = 21,
 };
 
 struct StrongOnlyFields {

@@ -6,6 +6,7 @@
 
 #include "common/instrumentation.h"
 #include "store/store_keys.h"
+#include "worker/child_creator.h"
 
 namespace tandemkv {
 
@@ -214,21 +215,39 @@ void Checkpointer::submit_cells(bool is_awaited) {
 std::function<void()> Checkpointer::commit_captures(ByteBuffer& pairs) {
   std::vector<std::pair<Replica*, LogIndex>> indexes;
   std::vector<std::pair<Replica*, std::int64_t>> releases;
+  std::vector<std::function<void()>> creations;
   for (; !captures_.empty() && captures_.front().replica != current_replica_ &&
          captures_.front().wal_batch <= wal_.get_durable_batch();
        captures_.pop_front()) {
-    const auto& [replica, metadata, wal_start, wal_batch, replay_bytes] = captures_.front();
+    auto& [replica, metadata, wal_start, wal_batch, replay_bytes] = captures_.front();
     releases.emplace_back(replica, replay_bytes);
     wal_starts_.push_back(wal_start);
     // A snapshot that was installed meanwhile has stored newer metadata.
     if (metadata && !replica->get_raft_state().is_frozen() &&
         replica->get_state().get_generation() == metadata->generation) {
+      if (replica->get_state().has_unstored_children()) [[unlikely]] {
+        creations.push_back(store_children(environment_, replicas_, *replica, *metadata, pairs));
+      }
       encode_fields(pairs, StorePair{get_shard_metadata_key(replica->get_shard()),
                                      encode_to_string(*metadata)});
       indexes.emplace_back(replica, metadata->position.index);
     }
+    // An earlier message of a child could open an empty replica instead of the one that its parent
+    // creates.
+    if (const ShardState& state = replica->get_state(); !state.has_unstored_children()) {
+      replicas_.add_known_splits(state.get_committed().get_split().split_hashes);
+    }
   }
-  return [this, indexes = std::move(indexes), releases = std::move(releases)] {
+  if (metadata_.split_hashes.size() < replicas_.get_known_splits().size()) [[unlikely]] {
+    metadata_.split_hashes = replicas_.get_known_splits();
+    add_node_metadata(pairs, metadata_.wal_cursor);
+  }
+  return [this, indexes = std::move(indexes), releases = std::move(releases),
+          creations = std::move(creations), split_hashes = metadata_.split_hashes] {
+    replicas_.add_stored_splits(split_hashes);
+    for (const auto& create_children : creations) {
+      create_children();
+    }
     for (const auto& [replica, replay_bytes] : releases) {
       replica->get_state().get_cells().release_replay_bytes();
       pacer_.record_replay_release(replay_bytes);
@@ -319,7 +338,8 @@ void Checkpointer::commit_checkpoint() {
                   last_wal_batch_);
   for (Replica* replica : replicas_.get_replicas()) {
     if (replica->get_state().has_stale_generation()) {
-      batch.deleted_ranges.push_back(replica->get_state().take_stale_range());
+      absl::c_move(replica->get_state().take_stale_ranges(),
+                   std::back_inserter(batch.deleted_ranges));
     }
   }
   add_node_metadata(batch.pairs, start_cursor_);

@@ -85,11 +85,13 @@ void DamageHandler::recover_divergence(Replica& replica) {
 
 void DamageHandler::handle_failed_read(std::string_view key, const Status& error) {
   const std::optional<KeyOwner> owner = find_key_owner(key);
-  Replica* const replica = owner ? replicas_.find_replica(owner->shard) : nullptr;
   if (owner && owner->generation) {
-    if (replica != nullptr && replica->get_state().get_generation() == owner->generation) {
-      COVER_BRANCH("D1_cells_unreadable");
-      mark_replica(*replica, CellCondition::Unreadable, error.message);
+    // After a split, several replicas can have records in the damaged block.
+    for (Replica* const replica : replicas_.get_replicas()) {
+      if (key.starts_with(replica->get_state().get_cache().get_generation_prefix())) {
+        COVER_BRANCH("D1_cells_unreadable");
+        mark_replica(*replica, CellCondition::Unreadable, error.message);
+      }
     }
     return;
   }

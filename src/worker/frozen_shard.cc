@@ -35,7 +35,9 @@ ShardHasher::ShardHasher(RecordStore& store, const FrozenShard& frozen)
       snapshot_(frozen.snapshot),
       remaining_range_(get_prefix_range(frozen.generation_prefix)),
       control_hash_(hash_bytes(frozen.control_state.encode_state())),
-      pairs_{.bucket_hashes = std::vector<std::uint64_t>(record_bucket_count)} {}
+      pairs_{.bucket_hashes = std::vector<std::uint64_t>(record_bucket_count)} {
+  remaining_range_.hashes = frozen.control_state.get_split().range;
+}
 
 void ShardHasher::hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback,
                                   std::size_t max_bytes) {

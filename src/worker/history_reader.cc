@@ -84,7 +84,7 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
   const RaftState& raft = replica.get_raft_state();
   const std::vector<WalIndexEntry>& index = history_.get_index();
   const auto get_last_index = [&](const WalIndexEntry& entry) {
-    return entry.log_ends[to_integer(cursor.shard)].last_index;
+    return entry.get_log_end(cursor.shard).last_index;
   };
   const auto entry =
       cursor.next_index == 0
@@ -97,8 +97,8 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
     start.boundary = wal_.get_durable_end();
   } else if (entry != index.rend()) {
     // A later snapshot may have replaced pending entries by ones that were written after that time.
-    const bool has_same_log = entry->log_ends[to_integer(cursor.shard)].generation ==
-                              replica.get_state().get_generation();
+    const bool has_same_log =
+        entry->get_log_end(cursor.shard).generation == replica.get_state().get_generation();
     start = {entry->boundary, has_same_log ? get_last_index(*entry) + 1 : 1};
   }
   ScanStart hinted_start;

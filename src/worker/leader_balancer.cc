@@ -202,7 +202,7 @@ void LeaderBalancer::warm_successor(const Replica& replica) {
 }
 
 void LeaderBalancer::handle_message(NodeId sender, const WarmRequest& request) {
-  ShardRecord& record = shards_[to_integer(request.shard)];
+  ShardRecord& record = shards_[request.shard];
   record.request_rate = request.request_rate;
   if (request.precedes_transfer) {
     // The reason for the move may be a cluster map that this node has not read yet.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <vector>
 
 #include "cluster/leader_placement.h"
@@ -12,10 +14,7 @@ namespace tandemkv {
 class LeaderBalancer {
  public:
   LeaderBalancer(const ShardEnvironment& environment, ReplicaSet& replicas)
-      : environment_(environment),
-        replicas_(replicas),
-        warmer_(environment, replicas),
-        shards_(environment.shards.get_id_count()) {}
+      : environment_(environment), replicas_(replicas), warmer_(environment, replicas) {}
 
   // Call once per tick.
   void run_timers();
@@ -37,7 +36,7 @@ class LeaderBalancer {
   };
 
   [[nodiscard]] ShardRecord& get_record(const Replica& replica) {
-    return shards_[to_integer(replica.get_shard())];
+    return shards_[replica.get_shard()];
   }
   // Also fills leaders_.
   void measure_load();
@@ -50,7 +49,7 @@ class LeaderBalancer {
   const ShardEnvironment& environment_;
   ReplicaSet& replicas_;
   CacheWarmer warmer_;
-  std::vector<ShardRecord> shards_;  // Indexed by shard.
+  absl::node_hash_map<ShardId, ShardRecord> shards_;
   std::vector<const Replica*> leaders_;
   std::uint64_t won_election_count_ = 0;
   Instant measurement_time_;

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/hash_range.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
 #include "wal/wal_format.h"
@@ -29,6 +30,10 @@ struct WalIndexEntry {
   std::vector<LogEnd> log_ends;  // By shard.
   std::int64_t time_ms = 0;      // No WalTime before boundary is later. NodeMetadata encodes it.
 
+  // A shard that a later split has created has an empty log.
+  [[nodiscard]] LogEnd get_log_end(ShardId shard) const {
+    return to_integer(shard) < log_ends.size() ? log_ends[to_integer(shard)] : LogEnd();
+  }
   static void visit_fields(auto& self, auto& visit) { visit(self.boundary, self.log_ends); }
 };
 
@@ -44,6 +49,8 @@ struct NodeMetadata {
   // With replica_count = 1: the WAL was durable up to here. No leader would notice a shorter one.
   WalPosition min_wal_end;
   std::vector<std::string> founder_hosts;  // From which placement_hash was computed.
+  std::vector<KeyHash>
+      split_hashes;  // As in ShardTable. It names every shard of the store and the WAL.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.node, self.shard_count, self.placement_hash,
@@ -55,11 +62,12 @@ struct NodeMetadata {
     visit.visit_added(self.min_wal_end.segment);
     visit.visit_added(self.min_wal_end.offset);
     visit.visit_added(self.founder_hosts);
+    visit.visit_added_if(!self.split_hashes.empty(), self.split_hashes);
   }
 };
 
 // Fails unless bytes are the metadata of the node in expected, in a format that this program reads.
-// Gives expected the stored version, placement_hash, WAL cursor, WAL index and min_wal_end.
+// Gives expected the stored version, placement_hash, WAL cursor, WAL index, min_wal_end and splits.
 Status check_metadata(std::string_view bytes, NodeMetadata& expected);
 
 }  // namespace tandemkv

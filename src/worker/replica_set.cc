@@ -29,9 +29,11 @@ int get_retention_priority(const Replica& replica) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(const ShardEnvironment& environment, const ClusterMap& map)
+ReplicaSet::ReplicaSet(const ShardEnvironment& environment, const ClusterMap& map,
+                       ShardTable& shards)
     : environment_(environment),
       map_(map),
+      shards_(shards),
       initial_placement_(map_.placement),
       shard_numbers_(number_shards_by_leader(initial_placement_)),
       by_shard_(initial_placement_.size()) {}
@@ -39,7 +41,11 @@ ReplicaSet::ReplicaSet(const ShardEnvironment& environment, const ClusterMap& ma
 Replica& ReplicaSet::open_replica(ShardId shard) {
   std::unique_ptr<Replica>& replica = by_shard_.at(to_integer(shard));
   if (!replica) {
-    replica = std::make_unique<Replica>(environment_, shard, initial_placement_[to_integer(shard)],
+    // A child has a view from its first state on, so its initial voters never count.
+    replica = std::make_unique<Replica>(environment_, shard,
+                                        to_integer(shard) < initial_placement_.size()
+                                            ? initial_placement_[to_integer(shard)]
+                                            : map_.get_placement(shard, shards_),
                                         log_bytes_);
     apply_placement(*replica);
     const auto next =
@@ -47,6 +53,31 @@ Replica& ReplicaSet::open_replica(ShardId shard) {
     replicas_.insert(next, replica.get());
   }
   return *replica;
+}
+
+void ReplicaSet::add_known_splits(const std::vector<KeyHash>& split_hashes) {
+  if (split_hashes.size() > known_splits_.size()) {
+    known_splits_ = split_hashes;
+  }
+}
+
+void ReplicaSet::add_stored_splits(const std::vector<KeyHash>& split_hashes) {
+  add_known_splits(split_hashes);
+  for (std::size_t index = shards_.get_split_hashes().size(); index < split_hashes.size();
+       ++index) {
+    const std::optional<ShardId> child = shards_.add_split(split_hashes[index]);
+    CHECK_INVARIANT(child.has_value(), "a shard starts at split_hash={}", split_hashes[index]);
+  }
+  by_shard_.resize(shards_.get_id_count());
+}
+
+bool ReplicaSet::begin_creation(ShardId shard) {
+  return find_replica(shard) == nullptr && unfinished_children_.insert(shard).second;
+}
+
+Replica& ReplicaSet::finish_creation(ShardId shard) {
+  unfinished_children_.erase(shard);
+  return open_replica(shard);
 }
 
 void ReplicaSet::prefetch_replicas(std::span<const ShardId> shards) const {
@@ -61,7 +92,8 @@ void ReplicaSet::prefetch_replicas(std::span<const ShardId> shards) const {
 
 void ReplicaSet::follow_placement() {
   for (std::uint32_t shard = 0; shard < by_shard_.size(); ++shard) {
-    if (by_shard_[shard] || absl::c_linear_search(map_.placement[shard], environment_.node_id)) {
+    if (by_shard_[shard] || (shard < map_.placement.size() && may_open_replica(ShardId{shard}) &&
+                             absl::c_linear_search(map_.placement[shard], environment_.node_id))) {
       apply_placement(open_replica(ShardId{shard}));
     }
   }
@@ -70,8 +102,9 @@ void ReplicaSet::follow_placement() {
 void ReplicaSet::apply_placement(Replica& replica) {
   const ShardId shard = replica.get_shard();
   Raft& raft = replica.get_raft();
-  replica.set_placement(
-      order_successors(map_.placement[to_integer(shard)], shard_numbers_[to_integer(shard)]));
+  const std::uint32_t id = to_integer(shard);
+  replica.set_placement(order_successors(map_.get_placement(shard, shards_),
+                                         id < shard_numbers_.size() ? shard_numbers_[id] : id));
   bool is_removed = !raft.get_state().is_placed(environment_.node_id) &&
                     !map_.is_move_source(shard, environment_.node_id);
   // After a power loss, the map that added a replica of the metadata shard may exist only in that

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -14,8 +15,9 @@ namespace tandemkv {
 // caches.
 class ReplicaSet {
  public:
-  // map refers to the node's current cluster map, which is still the initial one.
-  ReplicaSet(const ShardEnvironment& environment, const ClusterMap& map);
+  // map refers to the node's current cluster map, which is still the initial one. shards is the
+  // table of environment.
+  ReplicaSet(const ShardEnvironment& environment, const ClusterMap& map, ShardTable& shards);
 
   // Sorted by shard. A replica is never removed; it may become inactive.
   [[nodiscard]] const std::vector<Replica*>& get_replicas() const { return replicas_; }
@@ -26,10 +28,23 @@ class ReplicaSet {
   // Creates an empty replica if there is none. Precondition: the shard exists.
   Replica& open_replica(ShardId shard);
 
+  // SP5. The table gets a split only once NodeMetadata has it, so recovery knows every shard.
+  // These are the longest list so far, which the next NodeMetadata stores.
+  [[nodiscard]] const std::vector<KeyHash>& get_known_splits() const { return known_splits_; }
+  void add_known_splits(const std::vector<KeyHash>& split_hashes);
+  void add_stored_splits(const std::vector<KeyHash>& split_hashes);
+  // The store writes a child's first metadata between these two, and no message may open its
+  // replica. The first returns false, with no effect, if the replica exists.
+  bool begin_creation(ShardId shard);
+  Replica& finish_creation(ShardId shard);
+  [[nodiscard]] bool may_open_replica(ShardId shard) const {
+    return shards_.has_shard(shard) && !unfinished_children_.contains(shard);
+  }
+
   // A node has too many replicas for the CPU cache. This overlaps the misses for all of shards.
   void prefetch_replicas(std::span<const ShardId> shards) const;
 
-  [[nodiscard]] const ShardTable& get_shard_table() const { return environment_.shards; }
+  [[nodiscard]] const ShardTable& get_shard_table() const { return shards_; }
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   // Call after the map has changed.
   void follow_placement();
@@ -62,6 +77,9 @@ class ReplicaSet {
 
   const ShardEnvironment& environment_;
   const ClusterMap& map_;
+  ShardTable& shards_;
+  std::vector<KeyHash> known_splits_;
+  std::set<ShardId> unfinished_children_;
   std::size_t log_bytes_ = 0;
   const Placement initial_placement_;
   // From the initial placement, so that the move of one shard changes no other's successor.

@@ -36,7 +36,7 @@ void WalHistory::discard_beyond_end() {
 
 void WalHistory::add_index_entry() {
   WalIndexEntry entry{wal_.get_durable_end(),
-                      std::vector<LogEnd>(replicas_.get_initial_placement().size()),
+                      std::vector<LogEnd>(replicas_.get_shard_table().get_id_count()),
                       clock_.get_history_time_ms()};
   for (const Replica* replica : replicas_.get_replicas()) {
     entry.log_ends[to_integer(replica->get_shard())] = {
@@ -60,7 +60,7 @@ void WalHistory::add_index_entry() {
 
 const WalBoundary* WalHistory::find_start(const Replica& replica, LogIndex index) const {
   const auto entry = std::find_if(index_.rbegin(), index_.rend(), [&](const WalIndexEntry& other) {
-    const LogEnd& end = other.log_ends[to_integer(replica.get_shard())];
+    const LogEnd end = other.get_log_end(replica.get_shard());
     return end.last_index < index && end.generation == replica.get_state().get_generation();
   });
   if (entry == index_.rend()) {

@@ -22,8 +22,8 @@ Worker::Worker(const WorkerEnvironment& environment)
                      .slice_cell_count = config_.settings.slice_cell_count,
                      .max_record_bytes = config_.settings.cache_bytes / 4},
       flush_schedule_(config_, environment.clock, environment.group_commit),
-      info_sender_(environment.transport, config_, environment.map, environment.addresses,
-                   environment.cluster_clock),
+      info_sender_(environment.transport, config_, environment.map, shard_table_,
+                   environment.addresses, environment.cluster_clock),
       commit_notices_(config_.settings, environment.clock),
       fair_queue_(config_.settings),
       admission_(config_.settings, environment.clock, environment.transport, memory_budget_,
@@ -52,8 +52,9 @@ Worker::Worker(const WorkerEnvironment& environment)
                    wal_history_,
                    counters_,
                    scratch_,
-                   shard_table_},
-      replicas_(environment_, environment.map),
+                   shard_table_,
+                   shared_generations_},
+      replicas_(environment_, environment.map, shard_table_),
       request_batch_(environment_, config_, replicas_),
       history_reader_(environment_, wal_, wal_history_, replicas_),
       wal_catch_up_(environment_, wal_, wal_history_, replicas_),
@@ -70,6 +71,7 @@ Worker::Worker(const WorkerEnvironment& environment)
 Result<WalRecovery> Worker::recover_replicas(const NodeMetadata& metadata,
                                              const UsageListener& follow_usage) {
   RecordStore& store = environment_.store;
+  replicas_.add_stored_splits(metadata.split_hashes);
   for (ShardId shard{}; shard_table_.has_shard(shard); shard = get_successor(shard)) {
     if (const std::optional<std::string> stored = store.read_value(get_shard_metadata_key(shard))) {
       replicas_.open_replica(shard).get_state().recover_metadata(
@@ -156,9 +158,12 @@ Status Worker::finish_recovery(const WalRecovery& recovery) {
 template <typename Message>
 bool Worker::deliver_message(NodeId sender, std::string_view payload) {
   Message message;
-  if (get_frame_type<MessageType>(payload) != Message::type || !decode_frame(payload, message) ||
-      !shard_table_.has_shard(message.shard)) {
+  if (get_frame_type<MessageType>(payload) != Message::type || !decode_frame(payload, message)) {
     return false;
+  }
+  // The sender may have completed a split before this node, and repeats what matters.
+  if (!replicas_.may_open_replica(message.shard)) [[unlikely]] {
+    return true;
   }
   if constexpr (std::same_as<Message, ScrubRequest>) {
     scrub_worker_.handle_request(sender, message);

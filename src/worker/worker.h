@@ -119,6 +119,7 @@ class Worker {
 
   const ClusterConfig& config_;
   ShardTable shard_table_;
+  SharedGenerations shared_generations_;
   Wal& wal_;
   Counters counters_;
   MemoryBudget& memory_budget_;

@@ -151,7 +151,7 @@ TEST_F(StoredResultScenario, KeepsResultForTheClientAfterParticipantsHaveFinishe
 }
 
 TEST_F(StoredResultScenario, RefusesRequestsThatNameAResultRecord) {
-  const Request request = Request(Strong).delete_record(make_result_key(1));
+  const Request request = Request(Strong).delete_record(make_result_key(1, {}));
   EXPECT_EQ(execute_request(open_session(), request).status.code, ErrorCode::InvalidArgument);
 }
 

@@ -72,7 +72,7 @@ void transfer_leadership(Node& node, const Json& arguments, const AdminResponder
   if (RaftLeader* leader = find_leader(node, arguments, responder)) {
     const ClusterMap& map = node.get_cluster_map();
     if (map.version > arguments.value("map_version", map.version) &&
-        map.placement[arguments.at("shard").get<std::uint32_t>()].front() != target) {
+        map.get_placement(arguments.at("shard"), node.get_shard_table()).front() != target) {
       responder.send_error(
           make_error(ErrorCode::Conflict, "target={} is no longer the preferred leader", target));
     } else if (leader->can_transfer_to(target)) {

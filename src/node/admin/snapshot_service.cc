@@ -335,6 +335,7 @@ void SnapshotService::start_reads() {
     } else if (frozen != nullptr) {
       KeyRange range = get_key_prefix_range(frozen->generation_prefix, read.key_prefix);
       range.begin = std::clamp(frozen->generation_prefix + read.cursor, range.begin, range.end);
+      range.hashes = frozen->control_state.get_split().range;
       read.time = node_.get_time();
       running_read_ = std::move(read);
       is_reading_ = true;

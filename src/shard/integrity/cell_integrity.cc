@@ -43,8 +43,11 @@ bool has_missing_write(const Log& log, const EntryRun& run) {
 }  // namespace
 
 void CellIntegrity::read_from_store() {
-  const std::optional<std::string> bytes = store_.read_value(get_integrity_key(raft_.get_shard()));
-  const auto stored = bytes ? decode_trusted<StoredIntegrity>(*bytes) : StoredIntegrity{};
+  decode_state(store_.read_value(get_integrity_key(raft_.get_shard())).value_or(""));
+}
+
+void CellIntegrity::decode_state(std::string_view bytes) {
+  const auto stored = bytes.empty() ? StoredIntegrity{} : decode_trusted<StoredIntegrity>(bytes);
   scrub_time_ms_ = stored.scrub_time_ms;
   first_trusted_index_ = stored.first_trusted_index;
   confirmed_index_ = stored.confirmed_index;
@@ -123,12 +126,15 @@ void CellIntegrity::apply_unlogged_verdict(const HashMismatch& verdict, bool has
   }
 }
 
+std::string CellIntegrity::encode_state(std::uint32_t generation) const {
+  return encode_to_string(StoredIntegrity{generation, get_condition(), scrub_time_ms_,
+                                          unlogged_mismatch_.description, first_trusted_index_,
+                                          get_confirmed_index()});
+}
+
 void CellIntegrity::write_to_store(StoreBatch batch) {
-  const StoredIntegrity stored{state_.get_generation(), get_condition(),
-                               scrub_time_ms_,          unlogged_mismatch_.description,
-                               first_trusted_index_,    get_confirmed_index()};
-  encode_fields(batch.pairs,
-                StorePair{get_integrity_key(raft_.get_shard()), encode_to_string(stored)});
+  encode_fields(batch.pairs, StorePair{get_integrity_key(raft_.get_shard()),
+                                       encode_state(state_.get_generation())});
   store_.write_batch(std::move(batch), [] {});
 }
 

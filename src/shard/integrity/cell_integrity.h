@@ -17,6 +17,9 @@ class CellIntegrity {
 
   // Blocks; for start-up.
   void read_from_store();
+  // The stored value, which a child inherits for its own generation.
+  [[nodiscard]] std::string encode_state(std::uint32_t generation) const;
+  void decode_state(std::string_view bytes);
   [[nodiscard]] CellCondition get_condition() const { return raft_.get_condition(); }
   [[nodiscard]] bool has_damage() const { return is_damaged(get_condition()); }
   // The Unix time at which a scrub last confirmed the replica, or 0.

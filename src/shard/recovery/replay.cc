@@ -405,6 +405,8 @@ bool Replay::must_execute(const ClientRequest& request) const {
   } else if (request.is_fenced(latest.get_fence_index())) {
     // A write that ran before the fence precedes it in this log, so this one never ran (R10).
     COVER_BRANCH("F2_record_fenced");
+  } else if (latest.get_split().has_moved_key(operations_)) {
+    COVER_BRANCH("F2_record_moved");  // The same holds for a split (SP4).
   } else if (!raft_.get_log().has_position(request.dependency)) {
     COVER_BRANCH("F2_dependency_lost");
   } else if (request.participants.empty() &&

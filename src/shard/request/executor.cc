@@ -230,7 +230,9 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
   ByteBuffer effects;
   if (entry.result.size() > max_small_result_bytes) {
     effects.append_bytes(entry.effects);
-    append_result_effect(effects, log_.get_last_index() + 1, entry.result);
+    append_result_effect(effects,
+                         make_result_key(log_.get_last_index() + 1, latest_.get_split().range),
+                         entry.result);
     entry.effects = effects.get_view();
     entry.result = result_record_marker;
   }
@@ -280,7 +282,7 @@ const TransactionId* Executor::find_lock(const Record& record) const {
 
 bool Executor::is_expired(const Record& record) const {
   const std::optional<std::int64_t> deadline = get_deadline(record);
-  if (!deadline) {
+  if (!deadline || latest_.get_split().has_moved_key(record.get_key())) {
     return false;
   }
   return *deadline == removal_deadline ||

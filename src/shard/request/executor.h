@@ -102,6 +102,9 @@ class Executor {
   }
   // X8: returns nothing unless the record's deadline is unassigned. The precondition is the same.
   [[nodiscard]] std::optional<std::int64_t> find_key_time_to_live(const Record& record) const {
+    if (latest_.get_split().has_moved_key(record.get_key())) [[unlikely]] {
+      return std::nullopt;  // The child's leader finds it.
+    }
     return find_unassigned_time_to_live(record.get_key(), read_deadline_cell(record, {}));
   }
   // Queues the record if its deadline is unassigned, which an earlier leader may have left.
@@ -114,7 +117,8 @@ class Executor {
   [[nodiscard]] bool follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const;
   // Returns a transaction that has locked any part of the record, or null.
   [[nodiscard]] const TransactionId* find_lock(const Record& record) const;
-  // True if the record's deadline has certainly passed, and no lock delays its deletion.
+  // True if the record's deadline has certainly passed, and neither a lock nor a split prevents its
+  // deletion.
   [[nodiscard]] bool is_expired(const Record& record) const;
   // Appends the next step of an expired record's deletion, unless the previous step is pending, or
   // the write rate delays it (B8). The caller tries again after each commit and tick.

@@ -103,6 +103,7 @@ void KeyScanner::add_locked_keys(const ControlState& state) {
 void KeyScanner::read_store(std::string_view previous_key, std::size_t remaining_read_count) {
   const std::string& generation_prefix = executor_.get_cache().get_generation_prefix();
   KeyRange range = get_key_prefix_range(generation_prefix, page_->get_key_prefix());
+  range.hashes = executor_.get_latest().get_split().range;
   std::string record_prefix;
   append_record_prefix(record_prefix, generation_prefix, previous_key);
   range.begin = std::clamp(get_prefix_range(record_prefix).end, range.begin, range.end);

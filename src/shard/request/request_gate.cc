@@ -435,7 +435,7 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
 }
 
 std::optional<std::string_view> RequestGate::read_result_record(Attempt& attempt, LogIndex index) {
-  const std::string key = make_result_key(index);
+  const std::string key = make_result_key(index, executor_.get_latest().get_split().range);
   const std::array read = {Operation{OperationKind::Get, key}};
   const Operations operations = std::exchange(attempt.operations, read);
   const bool is_open = open_records(attempt);

@@ -117,6 +117,20 @@ void RequestRules::run_timers() {
   }
 }
 
+// SP4. A failover can lose a pending split, and would then replay the refused write.
+bool RequestRules::refuse_moved_keys(Attempt& attempt) {
+  const SplitState& split = latest_.get_split();
+  if (!split.has_moved_key(attempt.operations)) [[likely]] {
+    return false;
+  }
+  COVER_BRANCH("SP4_key_moved");
+  if (split.index <= raft_.get_commit_index() || gate_.reserve_capacity(attempt, held_reply)) {
+    replies_.send_reply_after_commit(attempt.get_address(), {.kind = ReplyKind::Moved},
+                                     split.index);
+  }
+  return true;
+}
+
 // K2. A key scan continues as the read of its candidates, under the rules of any other read.
 bool RequestRules::open_read(Attempt& attempt) {
   if (attempt.waiter != nullptr && attempt.waiter->key_page) [[unlikely]] {
@@ -125,7 +139,7 @@ bool RequestRules::open_read(Attempt& attempt) {
     gate_.await_key_page(attempt);
     return false;
   }
-  return gate_.open_records(attempt);
+  return !refuse_moved_keys(attempt) && gate_.open_records(attempt);
 }
 
 std::optional<Evaluation> RequestRules::evaluate_read(Attempt& attempt, ReadPoint point) {
@@ -273,6 +287,9 @@ void RequestRules::run_write(Attempt& attempt) {
       replies_.send_reply_after_commit(attempt.get_address(), {.kind = ReplyKind::Fenced},
                                        fence_index);
     }
+    return;
+  }
+  if (refuse_moved_keys(attempt)) {
     return;
   }
   // T7: no decision would follow, so the lock would stay until T4 frees it.

@@ -39,6 +39,8 @@ class RequestRules {
 
  private:
   // As RequestGate::open_records and evaluate_attempt, also for a key scan.
+  // Returns true if it has answered or queued the attempt.
+  bool refuse_moved_keys(Attempt& attempt);
   bool open_read(Attempt& attempt);
   std::optional<Evaluation> evaluate_read(Attempt& attempt, ReadPoint point = {});
   void run_causal_read(Attempt& attempt);

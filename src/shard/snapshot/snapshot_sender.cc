@@ -129,6 +129,8 @@ void SnapshotSender::read_next_chunk() {
 
 void SnapshotSender::read_cells() {
   KeyRange range = get_prefix_range(state_.get_cache().get_generation_prefix());
+  // Until the stored metadata has a split, the receiver needs the child's cells to repeat it.
+  range.hashes = state_.get_stored_hashes();
   range.begin = *std::exchange(next_key_, std::nullopt);
   cell_read_time_ = environment_.clock.get_time();
   scan_base_index_ = raft_.get_log().get_base_index();

@@ -53,6 +53,14 @@ void SnapshotTransfers::resume_senders() {
   }
 }
 
+void SnapshotTransfers::end_transfers() {
+  remove_ended_senders();
+  for (const auto& [node, sender] : senders_) {
+    leader_.get_progress().find_link(node)->end_snapshot();
+  }
+  remove_ended_senders();
+}
+
 void SnapshotTransfers::handle_written_cells(std::string_view pairs) {
   for (auto& [node, sender] : senders_) {
     sender.handle_written_cells(pairs);

@@ -25,6 +25,8 @@ class SnapshotTransfers {
   // As RaftLeader::resume_link.
   void resume_link(NodeId node);
   void resume_senders();
+  // They start again.
+  void end_transfers();
   // Passes cells that a checkpoint writes to the transfers in progress.
   void handle_written_cells(std::string_view pairs);
   // With is_disputed, this leader's cells may be a wrong version.

@@ -109,6 +109,15 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       unreplayed_.add_request(decode_trusted<UnreplayedRequest>(entry.detail));
       has_extensions_ = true;
       break;
+    case EntryKind::Split: {
+      auto detail = decode_trusted<SplitDetail>(entry.detail);
+      split_ = {{split_.range.first, detail.child_range.first - 1},
+                index,
+                std::move(detail.split_hashes)};
+      entry_epoch_ = std::max(entry_epoch_, detail.epoch);
+      has_extensions_ = true;
+      break;
+    }
     case EntryKind::ExpireRecord:
     case EntryKind::AssignDeadlines:
     case EntryKind::Marker:
@@ -121,6 +130,18 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
   } else if (is_forgotten && entry.result == result_record_marker) [[unlikely]] {
     free_result(entry.id, index);
   }
+}
+
+// Results, bars and fences stay with the parent, since no request id changes its shard. An old copy
+// of a disk can bring a wrong version of a record to the child too (D4).
+ControlState ControlState::make_child_state(const SplitDetail& detail) const {
+  ControlState child;
+  child.view_ = view_;
+  child.entry_epoch_ = entry_epoch_;
+  child.past_mismatches_ = past_mismatches_;
+  child.split_ = {detail.child_range, 0, detail.split_hashes};
+  child.has_extensions_ = true;
+  return child;
 }
 
 void ControlState::keep_result(const Entry& entry, LogIndex index, KeptResult kept) {
@@ -236,12 +257,16 @@ std::string ControlState::encode_state() const {
   }
   encode_extensions(buffer);
   // Replicas of cluster version 3 must decode the state, and compute the same hash.
-  const bool has_damage = past_mismatches_.is_set() || !unreplayed_.is_empty();
-  if (fence_index_ != 0 || has_damage) {
+  const bool has_split = !split_.split_hashes.empty();
+  const bool encodes_damage = past_mismatches_.is_set() || !unreplayed_.is_empty() || has_split;
+  if (fence_index_ != 0 || encodes_damage) {
     encode_fields(buffer, fence_index_);
   }
-  if (has_damage) {
+  if (encodes_damage) {
     encode_fields(buffer, hash_mismatch_, unreplayed_.get_requests(), past_mismatches_);
+  }
+  if (has_split) {
+    encode_fields(buffer, split_);
   }
   return std::string(buffer.get_view());
 }
@@ -315,6 +340,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
   std::vector<UnreplayedRequest> unreplayed_requests;
   decoder.visit_added(unreplayed_requests);
   decoder.visit_added(state.past_mismatches_);
+  decoder.visit_added(state.split_);
   for (UnreplayedRequest& request : unreplayed_requests) {
     state.unreplayed_.add_request(std::move(request));
   }

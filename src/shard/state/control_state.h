@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/keys.h"
 #include "common/types.h"
 #include "data/footprint_table.h"
 #include "shard/integrity/hash_mismatch.h"
@@ -48,6 +49,26 @@ struct Lock {
   [[nodiscard]] std::string_view get_operations() const { return operations; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.index, self.operations, self.prepared_effects);
+  }
+};
+
+struct SplitState {
+  // The keys that the shard executes. Where no split has set an end, it is open, since the
+  // validation of a request tests the shard's initial range.
+  HashRange range;
+  LogIndex index = 0;                 // Of the shard's last split entry, or 0.
+  std::vector<KeyHash> split_hashes;  // Of that entry, or of the one that created the shard.
+
+  [[nodiscard]] bool has_moved_key(std::string_view key) const {
+    return index != 0 && get_key_hash(key) > range.last;
+  }
+  [[nodiscard]] bool has_moved_key(Operations operations) const {
+    return index != 0 && std::ranges::any_of(operations, [&](const Operation& operation) {
+             return operation.kind != OperationKind::ScanKeys && has_moved_key(operation.key);
+           });
+  }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.range, self.index, self.split_hashes);
   }
 };
 
@@ -104,6 +125,10 @@ class ControlState {
   [[nodiscard]] const HashMismatch& get_past_mismatches() const { return past_mismatches_; }
   [[nodiscard]] const UnreplayedRequests& get_unreplayed() const { return unreplayed_; }
 
+  [[nodiscard]] const SplitState& get_split() const { return split_; }
+  // Returns the first state of the child, right after the entry with detail.
+  [[nodiscard]] ControlState make_child_state(const SplitDetail& detail) const;
+
   // Equal states have equal encodings.
   [[nodiscard]] std::string encode_state() const;
   static ControlState decode_state(std::string_view bytes);
@@ -132,6 +157,7 @@ class ControlState {
   HashMismatch hash_mismatch_;
   HashMismatch past_mismatches_;
   UnreplayedRequests unreplayed_;
+  SplitState split_;
   bool has_extensions_ = false;  // Part of the encoding, whose hash the replicas compare.
 };
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "common/hash_range.h"
 #include "common/types.h"
 #include "data/effects.h"
 #include "raft/entry_checksum.h"
@@ -37,6 +38,7 @@ enum class EntryKind : std::uint8_t {
   HashMismatch = 24,       // HashMismatch, which replaces the previous one (D4).
   UnreplayedRequest = 25,  // UnreplayedRequest. The later entry with its id releases it (D7).
   AssignDeadlines = 26,    // Empty (X8). Needs cluster version 4.
+  Split = 27,              // SplitDetail (SP3).
 };
 
 // X4: an earlier entry has begun the record's removal.
@@ -86,6 +88,18 @@ struct ClientExpiryDetail {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.idle_index);
     visit.visit_added(self.closed_clients);
+  }
+};
+
+struct SplitDetail {
+  HashRange child_range;
+  Epoch epoch = Epoch::None;  // The child's first leader takes a higher one (E3).
+  // All splits of the cluster, as in ShardTable, and this one last. So its position is the child's
+  // id.
+  std::vector<KeyHash> split_hashes;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.child_range, self.epoch, self.split_hashes);
   }
 };
 

@@ -24,12 +24,12 @@ void ShardCells::replace_cache(std::string generation_prefix) {
   is_cache_outdated_ = false;
 }
 
-void ShardCells::reset_cells(std::uint32_t generation) {
+void ShardCells::reset_cells(std::string generation_prefix) {
   queue_.discard_entries();
   buffer_.discard_entries();
   buffer_store_batch_ = 0;
   is_freezing_ = false;
-  replace_cache(get_generation_prefix(shard_, generation));
+  replace_cache(std::move(generation_prefix));
 }
 
 // A small set of dirty records stays in the CPU's cache, and takes less memory than its effects.

@@ -32,7 +32,7 @@ class ShardCells final : public CandidateState {
   void set_versions(PendingVersions* versions) { versions_ = versions; }
   [[nodiscard]] const PendingVersions* get_versions() const { return versions_; }
   // Discards all cells, and continues with those of another generation of the store.
-  void reset_cells(std::uint32_t generation);
+  void reset_cells(std::string generation_prefix);
 
   // effects belong to the entry at index, which the log keeps until get_queue() lacks it. storage
   // holds effects that are not in the log.

@@ -86,7 +86,9 @@ std::span<const Entry> ShardState::decode_entries() {
 void ShardState::delete_result_records(std::vector<LogIndex>& freed_results) {
   auto effects = std::make_unique<ByteBuffer>();
   for (const LogIndex index : freed_results) {
-    encode_fields(*effects, Effect{make_result_key(index), result_cell_name, {}});
+    encode_fields(
+        *effects,
+        Effect{make_result_key(index, committed_.get_split().range), result_cell_name, {}});
   }
   freed_results.clear();
   const std::string_view view = effects->get_view();
@@ -113,7 +115,38 @@ void ShardState::apply_entry(const Entry& entry, bool is_deferred) {
     environment_.marker_listener.handle_marker(raft_.get_shard(), entry.detail);
   } else if (entry.kind == EntryKind::TermLeader) {
     raft_.add_logged_leader(decode_trusted<TermLeader>(entry.detail));
+  } else if (entry.kind == EntryKind::Split) {
+    add_child(decode_trusted<SplitDetail>(entry.detail));
   }
+}
+
+// No later entry has an effect on the child's cells, so any later write-back has all of them.
+void ShardState::add_child(const SplitDetail& detail) {
+  COVER_BRANCH("SP3_split_applied");
+  ChildShard child{ShardId{to_integer(environment_.shards.get_metadata_shard()) +
+                           static_cast<std::uint32_t>(detail.split_hashes.size())},
+                   committed_.make_child_state(detail), get_metadata()};
+  child.metadata.control_state = child.control_state.encode_state();
+  unstored_children_.push_back(std::move(child));
+  environment_.checkpoint_signals.request_checkpoint();
+}
+
+std::vector<ChildShard> ShardState::take_children(ShardMetadata& metadata) {
+  std::vector<ChildShard> children;
+  while (has_unstored_children() &&
+         unstored_children_.front().metadata.position <= metadata.position) {
+    ChildShard& child = children.emplace_back(std::move(unstored_children_.front()));
+    unstored_children_.erase(unstored_children_.begin());
+    const KeyHash first_hash = child.control_state.get_split().range.first;
+    shared_cells_.generation_prefix = get_cache().get_generation_prefix();
+    child.metadata.shared_cells = shared_cells_;
+    child.metadata.shared_cells.hashes.first = first_hash;
+    shared_cells_.hashes.last = first_hash - 1;
+    metadata.shared_cells = shared_cells_;
+    environment_.shared_generations.set_cells(raft_.get_shard(), shared_cells_);
+    has_stale_generation_ = true;  // The node may create no replica of the child.
+  }
+  return children;
 }
 
 AnchorMatch ShardState::match_anchor(const LogAnchor& anchor, LogIndex last_read_index) const {
@@ -175,15 +208,34 @@ void ShardState::advance_cached_index() {
 
 ShardMetadata ShardState::get_metadata() const {
   const Log& log = raft_.get_log();
-  return {generation_, log.get_position(applied_index_), log.get_term_starts(applied_index_),
-          committed_.encode_state(), raft_.get_logged_leaders()};
+  return {generation_,
+          log.get_position(applied_index_),
+          log.get_term_starts(applied_index_),
+          committed_.encode_state(),
+          raft_.get_logged_leaders(),
+          shared_cells_};
+}
+
+void ShardState::set_generation(std::uint32_t generation, const SharedCells& shared_cells) {
+  generation_ = generation;
+  shared_cells_ = shared_cells;
+  unstored_children_.clear();  // They lose their cells, and need snapshots.
+  environment_.shared_generations.set_cells(raft_.get_shard(), shared_cells);
+  cells_.reset_cells(shared_cells.is_set() ? shared_cells.generation_prefix
+                                           : get_generation_prefix(raft_.get_shard(), generation));
+}
+
+void ShardState::recover_metadata(const ShardMetadata& metadata) {
+  if (!metadata.initial_hard_state.empty()) {
+    raft_.recover_record(decode_trusted<HardState>(metadata.initial_hard_state));
+  }
+  install_metadata(metadata);
 }
 
 void ShardState::install_metadata(const ShardMetadata& metadata) {
-  generation_ = metadata.generation;
-  cells_.reset_cells(generation_);
+  set_generation(metadata.generation, metadata.shared_cells);
   applied_index_ = cached_index_ = checkpoint_index_ = metadata.position.index;
-  has_stale_generation_ = generation_ > 0;
+  has_stale_generation_ = generation_ > 0 || shared_cells_.is_set();
   committed_ = ControlState::decode_state(metadata.control_state);
   raft_.set_logged_leaders(metadata.term_leaders);
   update_reservations();
@@ -197,14 +249,13 @@ void ShardState::rewrite_live_wal_records() {
   witness_.rewrite_wal_records();
 }
 
-KeyRange ShardState::get_stale_range() const {
-  return {get_generation_prefix(raft_.get_shard(), 0),
-          get_generation_prefix(raft_.get_shard(), generation_)};
+std::vector<KeyRange> ShardState::list_stale_ranges() const {
+  return environment_.shared_generations.list_stale_ranges(raft_.get_shard(), generation_);
 }
 
-KeyRange ShardState::take_stale_range() {
+std::vector<KeyRange> ShardState::take_stale_ranges() {
   has_stale_generation_ = false;
-  return get_stale_range();
+  return list_stale_ranges();
 }
 
 std::string ShardState::open_generation() {
@@ -220,6 +271,7 @@ void ShardState::replace_state(StoreBatch batch, ShardMetadata metadata,
   raft_.freeze_log();
   newest_cell_index_ = newest_cell_index;
   metadata.generation = next_generation_;
+  metadata.shared_cells = {};
   encode_fields(batch.pairs,
                 StorePair{get_shard_metadata_key(raft_.get_shard()), encode_to_string(metadata)});
   COVER_BRANCH("snapshot_metadata_write");
@@ -229,16 +281,15 @@ void ShardState::replace_state(StoreBatch batch, ShardMetadata metadata,
     raft_.set_store_generation(generation_);
     raft_.set_condition(CellCondition::Unconfirmed);
     // A checkpoint in progress may add cells to the old generation, so its end deletes them again.
-    environment_.store.write_batch({.deleted_ranges = {get_stale_range()}}, [] {});
+    environment_.store.write_batch({.deleted_ranges = list_stale_ranges()}, [] {});
   });
 }
 
 StoreBatch ShardState::discard_cells() {
-  generation_ = environment_.store.allocate_generation(generation_);
-  cells_.reset_cells(generation_);
+  set_generation(environment_.store.allocate_generation(generation_), {});
   cached_index_ = checkpoint_index_ = applied_index_;
   has_stale_generation_ = true;  // As in replace_state.
-  StoreBatch batch{.deleted_ranges = {get_stale_range()}};
+  StoreBatch batch{.deleted_ranges = list_stale_ranges()};
   encode_fields(batch.pairs, StorePair{get_shard_metadata_key(raft_.get_shard()),
                                        encode_to_string(get_metadata())});
   return batch;

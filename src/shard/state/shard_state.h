@@ -21,11 +21,23 @@ struct ShardMetadata {
   std::vector<Position> term_starts;
   std::string control_state;
   TermLeaders term_leaders;
+  // These two concern only the node that stores them.
+  SharedCells shared_cells;
+  std::string initial_hard_state;  // SP6: a child's HardState, until its WAL has any.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.generation, self.position, self.term_starts, self.control_state);
-    visit.visit_added_if(!self.term_leaders.empty(), self.term_leaders);
+    visit.visit_added_if(!self.term_leaders.empty() || self.shared_cells.is_set(),
+                         self.term_leaders);
+    visit.visit_added_if(self.shared_cells.is_set(), self.shared_cells, self.initial_hard_state);
   }
+};
+
+// The first state of a shard that a split creates. Its log continues after the split entry.
+struct ChildShard {
+  ShardId shard{};
+  ControlState control_state;
+  ShardMetadata metadata;  // Without the generation and the hard state.
 };
 
 enum class AnchorMatch : std::uint8_t {
@@ -77,7 +89,16 @@ class ShardState {
   // The store may hold cells of earlier generations, which the next checkpoint deletes.
   [[nodiscard]] bool has_stale_generation() const { return has_stale_generation_; }
   // Returns their keys. The caller deletes them.
-  KeyRange take_stale_range();
+  std::vector<KeyRange> take_stale_ranges();
+
+  // Splits.
+  // True if an applied split awaits a checkpoint.
+  [[nodiscard]] bool has_unstored_children() const { return !unstored_children_.empty(); }
+  // Returns those that the captured metadata covers, and gives them their part of its generation.
+  // The caller stores metadata at once.
+  std::vector<ChildShard> take_children(ShardMetadata& metadata);
+  // This replica's part of its generation. It includes the unstored children.
+  [[nodiscard]] HashRange get_stored_hashes() const { return shared_cells_.hashes; }
 
   // Snapshots.
   // Chooses the generation of the next replace_state, and returns its prefix.
@@ -90,8 +111,8 @@ class ShardState {
   // writes the result at once, together with the condition Diverged.
   [[nodiscard]] StoreBatch discard_cells();
 
-  // Recovery calls these in order.
-  void recover_metadata(const ShardMetadata& metadata) { install_metadata(metadata); }
+  // Recovery calls these in order. The first also starts a child.
+  void recover_metadata(const ShardMetadata& metadata);
   void recover_record(std::string_view payload);
 
  private:
@@ -105,7 +126,9 @@ class ShardState {
   void update_reservations();
   // R9: deletes the records of freed_results, and clears it.
   void delete_result_records(std::vector<LogIndex>& freed_results);
-  [[nodiscard]] KeyRange get_stale_range() const;
+  void add_child(const SplitDetail& detail);
+  void set_generation(std::uint32_t generation, const SharedCells& shared_cells);
+  [[nodiscard]] std::vector<KeyRange> list_stale_ranges() const;
 
   const ShardEnvironment& environment_;
   RaftState& raft_;
@@ -121,6 +144,8 @@ class ShardState {
   std::uint32_t generation_ = 0;
   std::uint32_t next_generation_ = 0;
   bool has_stale_generation_ = false;
+  SharedCells shared_cells_;
+  std::vector<ChildShard> unstored_children_;  // In log order.
 };
 
 }  // namespace tandemkv

@@ -97,6 +97,7 @@ void ExpiryScanner::start_scan() {
   is_reading_ = true;
   environment_.work_scheduler.charge_activity(Activity::Expiry, records_per_scan);
   KeyRange range = get_prefix_range(executor_.get_cache().get_generation_prefix() + expiry_section);
+  range.hashes = executor_.get_latest().get_split().range;
   range.begin =
       std::max(range.begin + (damage_search_ ? damage_search_->probe_key : ""), next_scan_key_);
   environment_.store.scan_range(range, deadline_scan_bytes, nullptr,

@@ -1,0 +1,67 @@
+#include "worker/child_creator.h"
+
+#include <utility>
+#include <vector>
+
+#include "common/instrumentation.h"
+#include "store/store_keys.h"
+
+namespace tandemkv {
+namespace {
+
+// SP6. An old copy of a disk repeats the split, and has forgotten what the child has promised
+// since. Only the boot that the view names knows that this is its first time.
+HardState make_child_hard_state(const Replica& parent, const ChildShard& child,
+                                const Member& member) {
+  const HardState& parent_state = parent.get_raft_state().get_hard_state();
+  return {.shard = child.shard,
+          .term = child.metadata.position.term,
+          .epoch = parent_state.epoch,
+          .is_excluded = parent_state.is_excluded,
+          .verified_boot_id =
+              parent_state.verified_boot_id == member.boot_id ? member.boot_id : BootId::None,
+          .is_damaged = parent_state.is_damaged,
+          .store_generation = child.metadata.generation,
+          .marker_lifetime_s = parent_state.marker_lifetime_s};
+}
+
+}  // namespace
+
+std::function<void()> store_children(const ShardEnvironment& environment, ReplicaSet& replicas,
+                                     Replica& parent, ShardMetadata& metadata, ByteBuffer& pairs) {
+  std::vector<std::pair<ChildShard, std::string>> children;  // With their cell integrity.
+  for (ChildShard& child : parent.get_state().take_children(metadata)) {
+    // A transfer has read the child's cells, and would end with metadata that lacks them.
+    if (ShardLeader* const leader = parent.get_leader()) {
+      leader->get_snapshot_transfers().end_transfers();
+    }
+    replicas.add_known_splits(child.control_state.get_split().split_hashes);
+    const Member* const member = child.control_state.get_view().find_member(environment.node_id);
+    // Otherwise the child's cells become stale here. A replica that exists gets a snapshot.
+    if (member == nullptr || !replicas.begin_creation(child.shard)) {
+      COVER_BRANCH("SP5_child_skipped");
+      continue;
+    }
+    COVER_BRANCH("SP5_child_submitted");
+    child.metadata.generation = environment.store.allocate_generation(0);
+    child.metadata.initial_hard_state =
+        encode_to_string(make_child_hard_state(parent, child, *member));
+    environment.shared_generations.set_cells(child.shard, child.metadata.shared_cells);
+    std::string integrity = parent.get_integrity().encode_state(child.metadata.generation);
+    encode_fields(pairs,
+                  StorePair{get_shard_metadata_key(child.shard), encode_to_string(child.metadata)},
+                  StorePair{get_integrity_key(child.shard), integrity});
+    children.emplace_back(std::move(child), std::move(integrity));
+  }
+  return [&replicas, children = std::move(children)] {
+    for (const auto& [child, integrity] : children) {
+      COVER_BRANCH("SP5_child_created");
+      Replica& replica = replicas.finish_creation(child.shard);
+      replica.get_state().recover_metadata(child.metadata);
+      replica.get_integrity().decode_state(integrity);
+      replica.get_raft().start_child();
+    }
+  };
+}
+
+}  // namespace tandemkv

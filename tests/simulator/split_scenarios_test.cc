@@ -1,0 +1,380 @@
+// SP3 to SP7. Clients cannot route to a child yet, so these scenarios read its cells from the
+// store.
+
+#include <absl/algorithm/container.h>
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "store/store_keys.h"
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+class SplitScenario : public ScenarioTest {
+ protected:
+  using Values = std::map<std::string, std::string>;  // By record.
+
+  static constexpr ShardId child_shard{2};
+  static constexpr KeyHash split_hash = KeyHash{1} << 31;
+
+  void start_with_records() {
+    options_.has_table_store = true;
+    start_cluster();
+    session_ = open_session();
+    for (int number = 0; number < 16; ++number) {
+      const std::string key = fmt::format("player:{}", number);
+      (get_key_hash(key) < split_hash ? lower_values_ : upper_values_)[key] = "old";
+      ASSERT_TRUE(execute_request(session_, make_write(key, "old")).is_ok());
+    }
+    run_for(100ms);
+  }
+  static Request make_write(std::string_view key, std::string_view value) {
+    return Request(Consistency::Strong).set_field(key, "owner", value);
+  }
+  [[nodiscard]] std::string get_upper_key() const { return upper_values_.begin()->first; }
+
+  void run_in_node(SimulatedNode& node, const std::function<void()>& action) {
+    bool has_run = false;
+    node.get_process().post_event([&] {
+      action();
+      has_run = true;
+    });
+    wait_until("the node has run the action", [&] { return has_run; });
+  }
+  Status append_split(ShardId shard = first_shard, KeyHash first_hash = split_hash) {
+    Status status;
+    SimulatedNode& leader = wait_for_leader(shard);
+    run_in_node(leader, [&] {
+      status = leader.find_replica(shard)->get_leader()->append_split(first_hash);
+    });
+    return status;
+  }
+  void wait_for_replicas(ShardId shard) {
+    wait_for_leader(shard);
+    wait_until("all replicas are verified", [&] {
+      return absl::c_all_of(cluster_->get_nodes(), [&](const SimulatedNode& node) {
+        const Replica* const replica = node.find_replica(shard);
+        return replica != nullptr && replica->get_raft_state().get_trust() == Trust::Verified;
+      });
+    });
+  }
+  void split_shard() {
+    ASSERT_EQ(append_split().message, "");
+    wait_for_replicas(child_shard);
+  }
+  void write_to_child(const std::string& key, const std::string& value) {
+    SimulatedNode& leader = wait_for_leader(child_shard);
+    run_in_node(leader, [&] {
+      Replica& replica = *leader.find_replica(child_shard);
+      const Request write = make_write(key, value);
+      const ClientRequest request{.kind = RequestKind::CausalWrite,
+                                  .shard = child_shard,
+                                  .term = replica.get_term(),
+                                  .timeout_ms = 1000,
+                                  .operations = write.get_encoded_operations(),
+                                  .id = {{1, 1}, ++sequence_}};
+      replica.handle_request(ConnectionId::None, request, encode_to_string(request),
+                             decode_unchecked_operations(request.operations));
+    });
+    upper_values_[key] = value;
+    run_for(100ms);
+  }
+  void restart_all_nodes() {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.stop_process(Failure::PowerLoss);
+    }
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.start_process();
+    }
+  }
+
+  Values scan_values(SimulatedNode& node, const std::string& generation_prefix,
+                     HashRange hashes = {}) {
+    KeyRange range = get_prefix_range(generation_prefix);
+    range.hashes = hashes;
+    std::optional<Values> values;
+    node.get_node().get_store().scan_range(
+        range, SIZE_MAX, nullptr, [&](const Result<ScanResult>& result) {
+          values.emplace();
+          for (Decoder decoder(result->pairs.get_view()); !decoder.is_at_end();) {
+            StorePair pair;
+            decoder(pair);
+            (*values)[get_record_key(pair.key)] = pair.value.substr(1);
+          }
+        });
+    wait_until("the scan ends", [&] { return values.has_value(); });
+    return values.value();
+  }
+  // A marker makes every replica write its cells back.
+  void expect_values(ShardId shard, const Values& expected_values) {
+    wait_for_replicas(shard);
+    SimulatedNode& leader = wait_for_leader(shard);
+    const std::string label = fmt::format("split{}", ++sequence_);
+    run_in_node(leader, [&] { leader.find_replica(shard)->get_leader()->append_marker(label); });
+    wait_until("all replicas have a hash", [&] {
+      return absl::c_all_of(cluster_->get_nodes(), [&](const SimulatedNode& node) {
+        return node.get_state_hashes().contains(label);
+      });
+    });
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      const ShardState& state = node.get_state(shard);
+      EXPECT_EQ(node.get_state_hashes().at(label), leader.get_state_hashes().at(label));
+      EXPECT_EQ(scan_values(node, state.get_cache().get_generation_prefix(),
+                            state.get_committed().get_split().range),
+                expected_values)
+          << "shard=" << to_integer(shard) << " on " << node.get_name();
+    }
+  }
+  void expect_both_halves() {
+    expect_values(first_shard, lower_values_);
+    expect_values(child_shard, upper_values_);
+  }
+  void replace_cells(SimulatedNode& node, ShardId shard) {
+    const std::uint32_t old_generation = node.get_state(shard).get_generation();
+    run_in_node(node, [&] {
+      node.find_replica(shard)->get_integrity().record_damage(CellCondition::Diverged);
+    });
+    wait_until("a snapshot replaces the cells",
+               [&] { return node.get_state(shard).get_generation() != old_generation; });
+    run_for(1s);
+  }
+
+  TestSession session_;
+  Values lower_values_;
+  Values upper_values_;
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(SplitScenario, ChildServesUpperHashesFromItsParentsGeneration) {
+  start_with_records();
+  split_shard();
+
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    EXPECT_EQ(node.get_counters().installed_snapshots, 0);
+    EXPECT_EQ(node.get_state(child_shard).get_cache().get_generation_prefix(),
+              node.get_state(first_shard).get_cache().get_generation_prefix());
+  }
+  EXPECT_GT(wait_for_leader(child_shard).get_raft_state(child_shard).get_committed_view().epoch,
+            wait_for_leader().get_raft_state(first_shard).get_committed_view().epoch);
+  EXPECT_THAT(execute_request(session_, make_write(get_upper_key(), "parent")).status.message,
+              testing::HasSubstr("a split has moved"));
+  for (const Consistency consistency : {Consistency::Causal, Consistency::Strong}) {
+    EXPECT_EQ(execute_request(session_, Request(consistency).get_field(get_upper_key(), "owner"))
+                  .status.code,
+              ErrorCode::Unavailable);
+  }
+  auto& [lower_key, lower_value] = *lower_values_.begin();
+  EXPECT_TRUE(execute_request(session_, make_write(lower_key, lower_value = "new")).is_ok());
+  write_to_child(get_upper_key(), "child");
+  expect_both_halves();
+
+  // The parent's WAL may still have the old value.
+  restart_all_nodes();
+  expect_both_halves();
+}
+
+TEST_F(SplitScenario, ChildSplitsAgain) {
+  start_with_records();
+  split_shard();
+  constexpr KeyHash second_hash = split_hash / 2 * 3;
+  EXPECT_EQ(append_split(first_shard, second_hash).code, ErrorCode::InvalidArgument);
+  ASSERT_EQ(append_split(child_shard, second_hash).message, "");
+  Values last_values = upper_values_;
+  std::erase_if(last_values,
+                [](const auto& item) { return get_key_hash(item.first) < second_hash; });
+  std::erase_if(upper_values_, [&](const auto& item) { return last_values.contains(item.first); });
+  ASSERT_FALSE(last_values.empty() || upper_values_.empty());
+  wait_for_replicas(get_successor(child_shard));
+  restart_all_nodes();
+
+  expect_both_halves();
+  expect_values(get_successor(child_shard), last_values);
+}
+
+TEST_F(SplitScenario, ParentAnswersRetryOfMovedWriteFromItsResult) {
+  start_with_records();
+  filter_messages<ClientReply>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  const PendingReply reply = submit_request(session_, make_write(get_upper_key(), "new"));
+  upper_values_[get_upper_key()] = "new";
+  run_for(20ms);
+  split_shard();
+  ASSERT_FALSE(reply->has_value());
+  SimulatedNode& leader = wait_for_leader();
+  leader.stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().end_faults();
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  leader.start_process();
+  expect_both_halves();
+}
+
+TEST_F(SplitScenario, ReplaySkipsWriteToMovedKey) {
+  start_with_records();
+  split_shard();
+  filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
+  const PendingReply reply = submit_request(session_, make_write(get_upper_key(), "parent"));
+  wait_for_witness_records(get_followers(), 1);
+  SimulatedNode& leader = wait_for_leader();
+  leader.stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().end_faults();
+
+  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::Unavailable);
+  leader.start_process();
+  expect_both_halves();
+}
+
+TEST_F(SplitScenario, PendingSplitRefusesNoWriteAndLeavesNoChildWhenLost) {
+  start_with_records();
+  drop_appends();
+  ASSERT_EQ(append_split().message, "");
+  const PendingReply reply = submit_request(session_, make_write(get_upper_key(), "new"));
+  wait_for_witness_records(get_followers(), 1);
+  EXPECT_FALSE(reply->has_value());
+  SimulatedNode& leader = wait_for_leader();
+  leader.stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().end_faults();
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  leader.start_process();
+  upper_values_[get_upper_key()] = "new";
+  lower_values_.merge(upper_values_);
+  expect_values(first_shard, lower_values_);
+  EXPECT_EQ(leader.find_replica(child_shard), nullptr);
+}
+
+TEST_F(SplitScenario, SnapshotsFreeSharedGenerationPartByPart) {
+  start_with_records();
+  split_shard();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  SimulatedNode& node = **absl::c_find_if(
+      followers, [](SimulatedNode* other) { return !other->is_leader(child_shard); });
+  const std::string prefix = node.get_state(first_shard).get_cache().get_generation_prefix();
+
+  replace_cells(node, first_shard);
+  EXPECT_EQ(scan_values(node, prefix), upper_values_);
+  EXPECT_EQ(scan_values(node, node.get_state(first_shard).get_cache().get_generation_prefix()),
+            lower_values_);
+  restart_all_nodes();
+  expect_both_halves();
+  node.request_checkpoint();
+  run_for(1s);
+  EXPECT_EQ(scan_values(node, prefix), upper_values_);
+
+  replace_cells(node, child_shard);
+  EXPECT_EQ(scan_values(node, prefix), Values());
+  expect_both_halves();
+}
+
+TEST_F(SplitScenario, LockOfUpperKeyPostponesSplit) {
+  options_.shard_count = 2;
+  start_cluster();
+  const TestSession session = open_session();
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Strong, "owner", "a")
+                                           .set_field(get_key(second_shard), "owner", "a"))
+                  .is_ok());
+  const KeyHash hash = get_key_hash(get_key());
+
+  EXPECT_THAT(append_split(first_shard, hash).message, testing::HasSubstr("has locked a key"));
+  EXPECT_EQ(append_split(first_shard, hash + 1).message, "");
+  get_network().remove_filter(filter);
+  wait_for_replicas(ShardId{3});
+  EXPECT_EQ(read_value("owner"), "a");
+}
+
+TEST_F(SplitScenario, OnlyChildExpiresMovedRecord) {
+  options_.settings.checkpoint_interval = 1s;
+  start_with_records();
+  const std::string key = get_upper_key();
+  ASSERT_TRUE(execute_request(session_, Request().set_expiry(key, 2s)).is_ok());
+  split_shard();
+  const Log& parent_log = wait_for_leader().get_raft_state(first_shard).get_log();
+  const LogIndex last_index = parent_log.get_last_index();
+  run_for(5s);
+
+  EXPECT_EQ(parent_log.get_last_index(), last_index);
+  upper_values_.erase(key);
+  expect_both_halves();
+}
+
+// The follower needs the upper cells if the snapshot precedes the split, and else a second
+// snapshot.
+TEST_F(SplitScenario, SnapshotInProgressGivesFollowerBothHalves) {
+  options_.settings.snapshot_chunk_bytes = 64;
+  start_with_records();
+  SimulatedNode& node = *get_followers().front();
+  const auto chunk_count = count_messages<SnapshotChunk>(
+      [](const Envelope&, const auto& chunk) { return !chunk.pairs.empty(); });
+  const FilterId filter = filter_messages<SnapshotReply>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  run_in_node(node, [&] {
+    node.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Diverged);
+  });
+  wait_until("the transfer has cells", [&] { return *chunk_count > 0; });
+  ASSERT_EQ(append_split().message, "");
+  wait_for_leader(child_shard);
+  write_to_child(get_upper_key(), "child");
+  get_network().remove_filter(filter);
+  wait_until(
+      "both replicas are intact",
+      [&] {
+        return absl::c_all_of(std::array{first_shard, child_shard}, [&](ShardId shard) {
+          const Replica* const replica = node.find_replica(shard);
+          return replica != nullptr &&
+                 replica->get_integrity().get_condition() == CellCondition::Intact;
+        });
+      },
+      120s);
+
+  expect_both_halves();
+  EXPECT_EQ(scan_values(node, node.get_state(first_shard).get_cache().get_generation_prefix()),
+            lower_values_);
+}
+
+TEST_F(SplitScenario, OldDiskThatRepeatsSplitStartsUnverified) {
+  start_with_records();
+  SimulatedNode& node = *get_followers().front();
+  const auto old_disk = node.get_storage().copy_disk();
+  split_shard();
+  node.stop_process(Failure::PowerLoss);
+  node.get_storage().restore_disk(*old_disk);
+  const FilterId filter = drop_appends(child_shard, {&node});
+  node.start_process();
+  wait_until("the node has a child", [&] { return node.find_replica(child_shard) != nullptr; });
+  run_for(100ms);
+
+  EXPECT_EQ(node.get_raft_state(first_shard).get_trust(), Trust::Verified);
+  EXPECT_NE(node.get_raft_state(child_shard).get_trust(), Trust::Verified);
+  get_network().remove_filter(filter);
+  expect_both_halves();
+}
+
+class SplitPowerLossScenario : public SplitScenario, public testing::WithParamInterface<int> {};
+
+// The parameter counts the milliseconds from the entry's commit to the power loss.
+TEST_P(SplitPowerLossScenario, EveryReplicaCreatesTheChildOnce) {
+  start_with_records();
+  ASSERT_EQ(append_split().message, "");
+  const ShardState& state = wait_for_leader().get_state(first_shard);
+  wait_until("the split has committed",
+             [&] { return state.get_committed().get_split().index != 0; });
+  run_for(std::chrono::milliseconds(GetParam()));
+  restart_all_nodes();
+
+  expect_both_halves();
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    EXPECT_EQ(node.get_counters().installed_snapshots, 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SplitPowerLossScenario,
+                         testing::Values(0, 1, 2, 3, 4, 6, 8, 12, 20, 30, 50));
+
+}  // namespace
+}  // namespace tandemkv::simulator
