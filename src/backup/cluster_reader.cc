@@ -62,10 +62,8 @@ Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler&
   if (options.part.number > 1) {
     report_progress("waiting for part 1 to take the cut");
     status = snapshot_.join_cut(options.name, options.part.count);
-  } else if (status = snapshot_.mark_shards(shards_, options.max_pause); status.is_ok()) {
-    report_progress(
-        fmt::format("writes paused for at most {:.1f} ms",
-                    static_cast<double>(snapshot_.get_pause_duration().count()) / 1000));
+  } else if (status = snapshot_.take_cut(); status.is_ok()) {
+    report_progress("the cut is taken");
     status = is_shared ? snapshot_.share_cut(options.name, options.part.count) : status;
   }
   if (!status.is_ok()) {

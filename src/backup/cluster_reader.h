@@ -10,8 +10,6 @@
 namespace tandemkv {
 
 struct CutOptions {
-  // Writes to the cluster wait for at most this long in each attempt at a cut.
-  Duration max_pause{};
   // The processes of all parts pass the same name, and that of part 1 takes the cut.
   BackupPart part;
   std::string name;

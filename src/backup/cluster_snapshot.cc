@@ -50,9 +50,17 @@ bool ClusterSnapshot::select_silent_nodes() {
          }) > 0;
 }
 
-Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration max_pause) {
+Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards) {
+  return repeat_marking(shards, /*is_cut=*/false);
+}
+
+Status ClusterSnapshot::take_cut() {
+  return repeat_marking(get_data_shards(admin_.get_config()), /*is_cut=*/true);
+}
+
+Status ClusterSnapshot::repeat_marking(const std::vector<ShardId>& shards, bool is_cut) {
   for (int attempt = 1;; ++attempt) {
-    Status status = attempt_marking(shards, max_pause);
+    Status status = attempt_marking(shards, is_cut);
     if (status.is_ok() || status.code == ErrorCode::Unauthorized || attempt == max_attempt_count) {
       return status;
     }
@@ -61,18 +69,27 @@ Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards, Duration
   }
 }
 
-// This also opens the connections and finds the silent nodes before any write is paused.
-std::vector<NodeId> ClusterSnapshot::prepare_nodes() {
+// This also opens the connections and finds the silent nodes before the cut begins.
+ClusterSnapshot::Leaders ClusterSnapshot::prepare_nodes() {
   label_ = fmt::format("{:016x}", make_random_seed());
   select_all_nodes();
   for (const auto deadline = SteadyClock::now() + holder_timeout;;
        std::this_thread::sleep_for(20ms)) {
-    std::vector<NodeId> leaders;
+    Leaders leaders;
     bool is_ready = true;
+    cut_time_ms_ = 0;
+    is_cut_time_precise_ = false;
     execute_on_nodes("prepare_snapshots", [&](NodeId node, const nlohmann::json& reply) {
       is_ready &= reply.at("is_ready").get<bool>();
-      if (reply.at("has_leader")) {
-        leaders.push_back(node);
+      if (!reply.at("has_leader")) {
+        return;
+      }
+      leaders.nodes.push_back(node);
+      if (reply.contains("epoch")) {
+        leaders.highest_epoch = std::max(leaders.highest_epoch, reply.at("epoch").get<Epoch>());
+        record_time(reply);
+      } else {
+        leaders.has_previous_release = true;
       }
     });
     if (is_ready || SteadyClock::now() > deadline) {
@@ -81,44 +98,32 @@ std::vector<NodeId> ClusterSnapshot::prepare_nodes() {
   }
 }
 
-Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Duration max_pause) {
+Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool is_cut) {
   shards_.clear();
-  std::vector<AdminCall> calls;
-  for (const NodeId node : prepare_nodes()) {
-    calls.push_back({node, "pause_writes", {{"label", label_}, {"timeout_us", max_pause.count()}}});
-  }
+  const Leaders leaders = prepare_nodes();
   for (const auto& [node, error] : node_errors_) {
     if (error.code == ErrorCode::Overloaded ||
         (error.code == ErrorCode::Unauthorized && nodes_.empty())) {
       return error;
     }
   }
-  cut_time_ms_ = 0;
-  is_cut_time_precise_ = false;
-  const auto start_time = SteadyClock::now();
-  if (max_pause > Duration::zero()) {
-    const std::vector<Result<std::string>> replies = admin_.execute_calls(calls, max_pause);
-    for (const Result<std::string>& reply : replies) {
-      if (!reply.is_ok()) {
-        return make_error(ErrorCode::Unavailable, "cannot pause writes: {}",
-                          reply.get_status().message);
-      }
+  const bool is_paused = is_cut && leaders.has_previous_release;
+  if (is_cut) {
+    if (Status status = is_paused ? pause_writes(leaders) : plan_cut(leaders); !status.is_ok()) {
+      return status;
     }
   }
-  for (AdminCall& call : calls) {
-    call.command = "append_markers";
-    call.arguments = {{"label", label_}, {"is_paused", max_pause > Duration::zero()}};
-    if (shards.size() == 1) {
-      call.arguments["shard"] = shards.front();
-    }
+  nlohmann::json arguments = {{"is_planned", is_cut && !is_paused}, {"is_paused", is_paused}};
+  if (shards.size() == 1) {
+    arguments["shard"] = shards.front();
   }
-  record_markers(calls, admin_.execute_calls(calls));
-  pause_duration_ = std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
+  append_markers(leaders, arguments);
   for (const ShardId shard : shards) {
     if (!shards_.contains(shard)) {
-      return make_node_error(
-          fmt::format("shard {} has no leader{}", shard,
-                      max_pause > Duration::zero() ? ", or its pause timed out" : ""));
+      return make_node_error(fmt::format("shard {} has no leader{}", shard,
+                                         is_paused ? ", or its pause timed out"
+                                         : is_cut  ? ", or an election has preceded the cut"
+                                                   : ""));
     }
   }
   // A snapshot at the marker's position proves that the log up to the marker has committed.
@@ -128,12 +133,68 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, Dura
   return {};
 }
 
-void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
-                                     const std::vector<Result<std::string>>& replies) {
+Status ClusterSnapshot::plan_cut(const Leaders& leaders) {
+  std::vector<NodeId> nodes = leaders.nodes;
+  for (const auto deadline = SteadyClock::now() + failover_timeout;;
+       std::this_thread::sleep_for(2ms)) {
+    const std::vector<AdminCall> calls = make_calls(
+        std::exchange(nodes, {}), "plan_cut", {{"epoch", get_successor(leaders.highest_epoch)}});
+    const std::vector<Result<std::string>> replies = admin_.execute_calls(calls);
+    for (std::size_t index = 0; index < calls.size(); ++index) {
+      const Result<nlohmann::json> reply = parse_admin_reply(replies[index]);
+      if (!reply.is_ok()) {
+        return make_error(ErrorCode::Unavailable, "cannot plan the cut: {}",
+                          reply.get_status().message);
+      }
+      if (!reply->at("is_confirmed")) {
+        nodes.push_back(calls[index].node);
+      }
+    }
+    if (nodes.empty()) {
+      return {};
+    }
+    if (SteadyClock::now() > deadline) {
+      return make_node_error(
+          fmt::format("cannot plan the cut: a leader on node {} has reached no quorum within {} s",
+                      nodes.front(), failover_timeout / 1s));
+    }
+  }
+}
+
+Status ClusterSnapshot::pause_writes(const Leaders& leaders) {
+  constexpr Duration max_pause = 1s;
+  for (const Result<std::string>& reply : admin_.execute_calls(
+           make_calls(leaders.nodes, "pause_writes", {{"timeout_us", max_pause.count()}}),
+           max_pause)) {
+    if (!reply.is_ok()) {
+      return make_error(ErrorCode::Unavailable, "cannot pause writes: {}",
+                        reply.get_status().message);
+    }
+  }
+  return {};
+}
+
+std::vector<AdminCall> ClusterSnapshot::make_calls(const std::vector<NodeId>& nodes,
+                                                   const std::string& command,
+                                                   nlohmann::json arguments) const {
+  arguments["label"] = label_;
+  std::vector<AdminCall> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    calls.push_back({node, command, arguments});
+  }
+  return calls;
+}
+
+void ClusterSnapshot::append_markers(const Leaders& leaders, const nlohmann::json& arguments) {
+  const std::vector<AdminCall> calls = make_calls(leaders.nodes, "append_markers", arguments);
+  const std::vector<Result<std::string>> replies = admin_.execute_calls(calls);
   for (std::size_t index = 0; index < calls.size(); ++index) {
     if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {
-      cut_time_ms_ = std::max(cut_time_ms_, reply->at("time_ms").get<std::int64_t>());
-      is_cut_time_precise_ |= reply->value("is_time_precise", true);
+      // A request can have caused a planned marker before this reply's time.
+      if (!arguments.at("is_planned")) {
+        record_time(*reply);
+      }
       for (const nlohmann::json& marker : reply->at("markers")) {
         ShardSnapshot& snapshot = shards_[marker.at("shard")];
         if (parse_position(marker) > snapshot.position) {
@@ -144,6 +205,11 @@ void ClusterSnapshot::record_markers(const std::vector<AdminCall>& calls,
       node_errors_[calls[index].node] = reply.get_status();
     }
   }
+}
+
+void ClusterSnapshot::record_time(const nlohmann::json& reply) {
+  cut_time_ms_ = std::max(cut_time_ms_, reply.at("time_ms").get<std::int64_t>());
+  is_cut_time_precise_ |= reply.value("is_time_precise", true);
 }
 
 Status ClusterSnapshot::share_cut(const std::string& name, std::uint32_t part_count) {
@@ -226,11 +292,8 @@ void ClusterSnapshot::execute_on_nodes(
     const std::string& command,
     const std::function<void(NodeId, const nlohmann::json&)>& handle_reply,
     nlohmann::json arguments) {
-  arguments["label"] = label_;
-  std::vector<AdminCall> calls;
-  for (const NodeId node : std::exchange(nodes_, {})) {
-    calls.push_back({node, command, arguments});
-  }
+  const std::vector<AdminCall> calls =
+      make_calls(std::exchange(nodes_, {}), command, std::move(arguments));
   const std::vector<Result<std::string>> replies = admin_.execute_calls(calls);
   for (std::size_t index = 0; index < calls.size(); ++index) {
     if (const Result<nlohmann::json> reply = parse_admin_reply(replies[index]); reply.is_ok()) {

@@ -44,20 +44,19 @@ class ClusterSnapshot {
   ClusterSnapshot(const ClusterSnapshot&) = delete;
   ~ClusterSnapshot();
 
-  // Marks one shard, or all data shards. With a max_pause other than 0, writes pause until all are
-  // marked, which makes the states one cut of the causal order.
-  Status mark_shards(const std::vector<ShardId>& shards, Duration max_pause = {});
+  // Marks one shard, or all data shards, each independently of the others.
+  Status mark_shards(const std::vector<ShardId>& shards);
+  // Marks all data shards, so that their states are one cut of the causal order.
+  Status take_cut();
   // Lets other processes find the marked states under name.
   Status share_cut(const std::string& name, std::uint32_t part_count);
-  // Takes the place of mark_shards. It waits for another process to call share_cut, and fails
+  // Replaces take_cut. It waits for another process to call share_cut, and fails
   // if that has another part_count.
   Status join_cut(const std::string& name, std::uint32_t part_count);
   // Unique to the cut.
   [[nodiscard]] const std::string& get_label() const { return label_; }
   [[nodiscard]] const std::map<ShardId, ShardSnapshot>& get_shards() const { return shards_; }
-  // The time for which the successful attempt of mark_shards paused writes, at most.
-  [[nodiscard]] Duration get_pause_duration() const { return pause_duration_; }
-  // The Unix time just before that attempt. Its markers follow every write acknowledged by then.
+  // The Unix time just before the cut. Its markers follow every write acknowledged by then.
   [[nodiscard]] std::int64_t get_cut_time_ms() const { return cut_time_ms_; }
   // False if the nodes' clocks disagreed, so that the true time may have been much later.
   [[nodiscard]] bool is_cut_time_precise() const { return is_cut_time_precise_; }
@@ -84,11 +83,25 @@ class ClusterSnapshot {
   void release_shard(ShardId shard);
 
  private:
-  // Chooses a new label, and returns the nodes that lead a shard.
-  std::vector<NodeId> prepare_nodes();
-  Status attempt_marking(const std::vector<ShardId>& shards, Duration max_pause);
-  void record_markers(const std::vector<AdminCall>& calls,
-                      const std::vector<Result<std::string>>& replies);
+  // The nodes that lead a shard.
+  struct Leaders {
+    std::vector<NodeId> nodes;
+    Epoch highest_epoch = Epoch::None;
+    bool has_previous_release = false;  // Such a node cannot plan a cut.
+  };
+
+  Status repeat_marking(const std::vector<ShardId>& shards, bool is_cut);
+  Status attempt_marking(const std::vector<ShardId>& shards, bool is_cut);
+  // Chooses a new label.
+  Leaders prepare_nodes();
+  // Returns once no request with the cut's epoch would wait (E7).
+  Status plan_cut(const Leaders& leaders);
+  Status pause_writes(const Leaders& leaders);
+  [[nodiscard]] std::vector<AdminCall> make_calls(const std::vector<NodeId>& nodes,
+                                                  const std::string& command,
+                                                  nlohmann::json arguments) const;
+  void append_markers(const Leaders& leaders, const nlohmann::json& arguments);
+  void record_time(const nlohmann::json& reply);
   // Also extends the lifetime of the snapshots.
   void refresh_holders();
   // Returns an error with text, and the failures of the nodes, which may be its cause.
@@ -110,7 +123,6 @@ class ClusterSnapshot {
   std::map<ShardId, ShardSnapshot> shards_;
   std::chrono::steady_clock::time_point refresh_time_;
   std::chrono::steady_clock::time_point silent_selection_time_ = std::chrono::steady_clock::now();
-  Duration pause_duration_{};
   std::int64_t cut_time_ms_ = 0;
   bool is_cut_time_precise_ = false;
 };

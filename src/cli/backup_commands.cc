@@ -89,7 +89,6 @@ void add_backup_commands(CLI::App& program) {
       [options](AdminClient& admin, const auto&) { return run_backup(admin, *options); });
   backup.add_option("FILE", options->output_path, "File to create, or - for the standard output")
       ->required();
-  add_pause_option(backup, *options);
   add_jobs_option(backup, *options);
   CLI::Option* const part = backup.add_option_function<std::string>(
       "--part", [options](const std::string& text) { options->part = parse_part(text); },

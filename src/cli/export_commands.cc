@@ -180,7 +180,6 @@ void add_export_commands(CLI::App& program) {
                   "Read this backup, not the cluster. Repeat it for each part")
       ->type_name("FILE")
       ->allow_extra_args(false);
-  add_pause_option(exporter, *options);
   add_jobs_option(exporter, *options);
   set_action(exporter, [options] { return run_export(*options); });
 

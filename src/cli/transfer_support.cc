@@ -15,12 +15,6 @@ void add_jobs_option(CLI::App& command, TransferOptions& options) {
       ->check(CLI::Range(1, 256));
 }
 
-void add_pause_option(CLI::App& command, TransferOptions& options) {
-  command.add_option("--max-pause-ms", options.max_pause_ms, "Longest pause of writes per attempt")
-      ->capture_default_str()
-      ->check(CLI::Range(1, 5000));
-}
-
 CLI::Validator make_nonempty_validator() {
   return {[](const std::string& text) { return text.empty() ? "must not be empty" : ""; }, ""};
 }
@@ -64,9 +58,7 @@ Result<ClusterCut> open_cluster_cut(AdminClient& admin, const TransferOptions& o
     job_clients.push_back(admin.open_sibling());
   }
   auto reader = std::make_unique<ClusterReader>(admin, std::move(job_clients));
-  if (Status status = reader->open_cut(
-          {std::chrono::milliseconds(options.max_pause_ms), part, name}, ProgressPrinter());
-      !status.is_ok()) {
+  if (Status status = reader->open_cut({part, name}, ProgressPrinter()); !status.is_ok()) {
     return status;
   }
   return ClusterCut{std::move(*map), std::move(reader)};

@@ -10,11 +10,9 @@ namespace tandemkv {
 
 struct TransferOptions {
   std::size_t job_count = 8;
-  int max_pause_ms = 250;
 };
 
 void add_jobs_option(CLI::App& command, TransferOptions& options);
-void add_pause_option(CLI::App& command, TransferOptions& options);
 
 // An unset shell variable must not select every record.
 CLI::Validator make_nonempty_validator();

@@ -57,6 +57,9 @@ class Node {
     return worker_.get_replica_set().get_shard_table();
   }
   [[nodiscard]] Instant get_time() const { return environment_.clock.get_time(); }
+  [[nodiscard]] std::int64_t get_wall_time_ms() const {
+    return environment_.clock.get_wall_time_ms();
+  }
   [[nodiscard]] const ClusterClock& get_cluster_clock() const { return cluster_clock_; }
   [[nodiscard]] ClusterClock& get_cluster_clock() { return cluster_clock_; }
   [[nodiscard]] RandomSource& get_random() { return random_; }

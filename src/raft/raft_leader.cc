@@ -184,7 +184,7 @@ bool RaftLeader::admit_epoch(Epoch epoch) {
     propose_epoch(epoch);
     return false;
   }
-  served_epoch_ = std::max(served_epoch_, epoch);
+  raise_served_epoch(epoch);
   return true;
 }
 

@@ -70,8 +70,11 @@ class RaftLeader {
   // E2. Returns true if a request with this epoch may be served. Otherwise starts to confirm it.
   bool admit_epoch(Epoch epoch);
   void propose_epoch(Epoch epoch);
-  // E1: covers the election and every request that was admitted.
+  [[nodiscard]] Epoch get_confirmed_epoch() const { return confirmed_epoch_; }
+  // E1: covers the election, every request that was admitted, and every cut that was marked.
   [[nodiscard]] Epoch get_served_epoch() const { return served_epoch_; }
+  // Precondition: epoch has been proposed.
+  void raise_served_epoch(Epoch epoch) { served_epoch_ = std::max(served_epoch_, epoch); }
 
   // V9: call once the placement is that of a strong read of the cluster map which began in this
   // term.

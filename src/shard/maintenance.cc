@@ -128,7 +128,8 @@ void Maintenance::confirm_kept_results(LogIndex old_index) {
         environment_,
         {.kind = RequestKind::ConfirmRelease,
          .shard = item.first,
-         .epoch = raft_.get_hard_state().epoch,
+         // An epoch that is only proposed could start a cut before all leaders have its plan (E7).
+         .epoch = leader_.get_served_epoch(),
          .transactions = item.second},
         [&environment = environment_, shard, confirmations,
          transactions = item.second](const ClientReply& reply) {

@@ -20,9 +20,13 @@ class AgeTimer {
 // A serving leader's background work: abandoned locks and kept results (T4), and idle clients (R7).
 class Maintenance {
  public:
-  Maintenance(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
-              LockManager& locks)
-      : environment_(environment), raft_(raft), executor_(executor), locks_(locks) {}
+  Maintenance(const ShardEnvironment& environment, const RaftState& raft, const RaftLeader& leader,
+              Executor& executor, LockManager& locks)
+      : environment_(environment),
+        raft_(raft),
+        leader_(leader),
+        executor_(executor),
+        locks_(locks) {}
 
   void run_timers();
 
@@ -32,6 +36,7 @@ class Maintenance {
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
+  const RaftLeader& leader_;
   Executor& executor_;
   LockManager& locks_;
   AgeTimer lock_timer_;

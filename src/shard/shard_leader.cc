@@ -31,7 +31,7 @@ ShardLeader::ShardLeader(const ShardEnvironment& environment, const RaftState& r
                }
                publisher_->handle_request(attempt.connection, attempt.request);
              }),
-      maintenance_(environment, raft, executor_, locks_),
+      maintenance_(environment, raft, leader, executor_, locks_),
       expiry_scanner_(environment, raft, state, executor_),
       key_scanner_(environment, raft.get_shard(), executor_, state.get_committed(), queues_),
       snapshot_transfers_(environment, raft, leader, state, integrity),
@@ -108,6 +108,7 @@ void ShardLeader::handle_request(ConnectionId connection, const ClientRequest& r
 void ShardLeader::run_timed_attempt(Attempt& attempt) {
   SlowRequestLog& log = environment_.counters.slow_requests;
   const Duration start_time = environment_.counters.read_coarse_clock();
+  cuts_.mark_cuts(attempt.request.epoch);
   rules_.run_attempt(attempt);
   if (publisher_) {
     publisher_->expedite_new_entries();
@@ -302,12 +303,6 @@ void ShardLeader::interrupt_requests() {
 void ShardLeader::pause_writes(Duration duration) {
   leader_.pause_writes(duration);
   admit_requests();
-}
-
-LogIndex ShardLeader::append_marker(std::string_view label) {
-  executor_.append_entry({.kind = EntryKind::Marker, .detail = label});
-  leader_.expedite_commit(raft_.get_log().get_last_index());
-  return raft_.get_log().get_last_index();
 }
 
 Status ShardLeader::append_split(KeyHash first_hash) {

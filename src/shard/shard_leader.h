@@ -2,6 +2,7 @@
 
 #include "shard/log_retention.h"
 #include "shard/maintenance.h"
+#include "shard/planned_cuts.h"
 #include "shard/recovery/replay.h"
 #include "shard/request/key_scanner.h"
 #include "shard/request/request_rules.h"
@@ -55,10 +56,12 @@ class ShardLeader {
   // the RaftLeader is destroyed.
   void interrupt_requests();
 
-  // Holds every request that would append an entry. A duration of 0 resumes.
+  // For the cuts of the previous release: holds every request that would append an entry. A
+  // duration of 0 resumes.
   void pause_writes(Duration duration);
-  // See MarkerListener. Precondition: the leader serves. Returns the entry's index.
-  LogIndex append_marker(std::string_view label);
+  // A marker that belongs to no cut.
+  LogIndex append_marker(std::string_view label) { return cuts_.append_marker(label); }
+  [[nodiscard]] PlannedCuts& get_planned_cuts() { return cuts_; }
   // Replaces the shard's mismatch. Precondition: the leader serves, at cluster version 4.
   void append_hash_mismatch(const HashMismatch& mismatch);
 
@@ -103,6 +106,7 @@ class ShardLeader {
   SlicedRequests sliced_requests_;
   ReplyQueue replies_;
   RequestGate gate_;
+  PlannedCuts cuts_{raft_, leader_, executor_};
   RequestRules rules_;
   Maintenance maintenance_;
   ExpiryScanner expiry_scanner_;

@@ -125,17 +125,16 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
     const TradingLoad load(source);
     ASSERT_TRUE(
         wait_until([&] { return load.trade_count > 50 && load.write_count > chain_length; }));
-    EXPECT_THAT(run_tandemkv({"backup", source.get_directory() / "backup0", "--config", config_path,
-                              "--max-pause-ms", "1"}),
-                fails_with("cannot pause writes"));
     for (int index = 0; index < 6; ++index) {
       backups.push_back({source.get_directory() / fmt::format("backup{}", index), load.trade_count,
                          load.write_count});
-      ASSERT_THAT(run_tandemkv({"backup", backups.back().path, "--config", config_path,
-                                "--max-pause-ms", "2000"}),
+      ASSERT_THAT(run_tandemkv({"backup", backups.back().path, "--config", config_path}),
                   succeeds_with("Saved 208 records"));
     }
   }
+  EXPECT_EQ(run_program({"grep", "pause_writes", source.get_node_directory(NodeId{1}) / "log"})
+                .exit_status,
+            1);
   const TestCluster target({.node_count = 1, .shard_count = 3});
   for (const Backup& backup : backups) {
     ASSERT_THAT(target.run_command({"restore", backup.path, "--overwrite", "--source-cluster",
@@ -143,6 +142,18 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
                 succeeds_with("Restored"));
     audit_cluster(target, backup.trade_count, backup.write_count);
   }
+}
+
+TEST(BackupTest, RefusesToPlanACutWithAnEpochBeyondTheLimit) {
+  const TestCluster cluster({.node_count = 1});
+  AdminClient admin(cluster.get_config(), {});
+  ASSERT_TRUE(admin.execute_call({NodeId{1}, "prepare_snapshots", {{"label", "test"}}}).is_ok());
+
+  EXPECT_THAT(
+      admin.execute_call({NodeId{1}, "plan_cut", {{"label", "test"}, {"epoch", UINT64_MAX}}})
+          .get_status()
+          .message,
+      testing::HasSubstr("exceeds the present limit"));
 }
 
 void remove_decisions(std::string& bytes) {

@@ -107,6 +107,8 @@ def test_upgrades_under_load_without_a_failed_request(cluster):
             cluster.run_client_command("shard", "compare")
             run_old_command(cluster, "backup", cluster.directory / "backup")
             (cluster.directory / "backup").unlink()
+            cluster.run_client_command("backup", str(cluster.directory / "backup"))
+            (cluster.directory / "backup").unlink()
 
         check_cluster(3, [1, 2, 3])
         restart_node(cluster, 1)

@@ -8,6 +8,7 @@
 #include "cluster/snapshot_replies.h"
 #include "common/keys.h"
 #include "data/additions.h"
+#include "shard/request/request_validation.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -28,6 +29,12 @@ const DiskBudget& get_disk_budget(const Node& node) {
 
 nlohmann::json describe_marker(ShardId shard, Position position) {
   return {{"shard", shard}, {"term", position.term}, {"index", position.index}};
+}
+
+nlohmann::json describe_time(const Node& node) {
+  const TimeBounds time = node.get_cluster_clock().get_bounds();
+  return {{"time_ms", time.is_precise ? time.latest_ms : time.earliest_ms},
+          {"is_time_precise", time.is_precise}};
 }
 
 nlohmann::json describe_hashes(const Result<ShardHashes>& hashes) {
@@ -84,6 +91,7 @@ SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(no
     responder.send_bytes(set != nullptr ? std::string_view(set->shared_cut) : "{}");
   };
   add_handler("prepare_snapshots", &SnapshotService::prepare_snapshots);
+  add_handler("plan_cut", &SnapshotService::plan_cut);
   add_handler("pause_writes", &SnapshotService::pause_writes);
   add_handler("append_markers", &SnapshotService::append_markers);
   add_handler("list_snapshots", &SnapshotService::list_snapshots);
@@ -147,11 +155,17 @@ void SnapshotService::handle_close(ConnectionId connection) {
 }
 
 void SnapshotService::release_sets(const std::function<bool(const SnapshotSet&)>& is_released) {
-  if (std::erase_if(sets_, [&](const auto& set) { return is_released(set.second); }) > 0 &&
-      !pause_label_.empty() && !sets_.contains(pause_label_)) {
-    pause_label_.clear();
+  for (auto set = sets_.begin(); set != sets_.end();) {
+    if (!is_released(set->second)) {
+      ++set;
+      continue;
+    }
+    const std::string label = sets_.extract(set++).key();
     for (const Replica* replica : get_serving_leaders()) {
-      replica->get_leader()->pause_writes(Duration::zero());
+      replica->get_leader()->get_planned_cuts().forget_cut(label);
+      if (label == pause_label_) {
+        replica->get_leader()->pause_writes(Duration::zero());
+      }
     }
   }
 }
@@ -173,10 +187,34 @@ void SnapshotService::prepare_snapshots(const Request& request) {
   if (!is_ready) {
     node_.get_worker().request_checkpoint();
   }
-  request.responder.send_json(
-      {{"is_ready", is_ready}, {"has_leader", !get_serving_leaders().empty()}});
+  nlohmann::json reply = describe_time(node_);
+  reply.update({{"is_ready", is_ready},
+                {"has_leader", !get_serving_leaders().empty()},
+                {"epoch", node_.get_links().get_highest_epoch()}});
+  request.responder.send_json(reply);
 }
 
+// The command repeats this until the epoch is confirmed.
+void SnapshotService::plan_cut(const Request& request) {
+  const Epoch epoch = request.arguments.at("epoch");
+  // The leaders adopt the epoch, and need room above it (R8).
+  if (const Status status = check_request_counters({.epoch = epoch}, node_.get_wall_time_ms());
+      !status.is_ok()) {
+    request.responder.send_error(status);
+    return;
+  }
+  bool is_confirmed = true;
+  for (const Replica* replica : get_serving_leaders()) {
+    if (replica->get_shard() != node_.get_config().get_metadata_shard()) {
+      PlannedCuts& cuts = replica->get_leader()->get_planned_cuts();
+      cuts.plan_cut(request.label, epoch);
+      is_confirmed &= !cuts.is_unconfirmed(request.label);
+    }
+  }
+  request.responder.send_json({{"is_confirmed", is_confirmed}});
+}
+
+// The previous release has no plan_cut, so this serves its command, and a cut beside its leaders.
 void SnapshotService::pause_writes(const Request& request) {
   const Duration timeout(request.arguments.at("timeout_us").get<Duration::rep>());
   pause_label_ = request.label;
@@ -186,9 +224,11 @@ void SnapshotService::pause_writes(const Request& request) {
   request.responder.send_json();
 }
 
-// With is_paused, marks only the shards that have been paused ever since pause_writes.
+// With is_planned, marks only the shards whose present leaders have accepted plan_cut. With
+// is_paused, marks only those that have been paused ever since pause_writes.
 void SnapshotService::append_markers(const Request& request) {
   const bool is_paused = request.arguments.at("is_paused");
+  const bool is_planned = request.arguments.value("is_planned", false);
   const bool has_shard = request.arguments.contains("shard");
   const ShardId shard = request.arguments.value("shard", ShardId{});
   nlohmann::json markers = nlohmann::json::array();
@@ -200,17 +240,19 @@ void SnapshotService::append_markers(const Request& request) {
     }
     if (has_shard ? replica->get_shard() == shard
                   : replica->get_shard() != node_.get_config().get_metadata_shard()) {
-      markers.push_back(describe_marker(
-          replica->get_shard(), {replica->get_term(), leader.append_marker(request.label)}));
+      if (const std::optional<LogIndex> index =
+              is_planned ? leader.get_planned_cuts().finish_cut(request.label)
+                         : leader.append_marker(request.label)) {
+        markers.push_back(describe_marker(replica->get_shard(), {replica->get_term(), *index}));
+      }
     }
     if (is_paused) {
       leader.pause_writes(Duration::zero());
     }
   }
-  const TimeBounds time = node_.get_cluster_clock().get_bounds();
-  request.responder.send_json({{"markers", std::move(markers)},
-                               {"time_ms", time.is_precise ? time.latest_ms : time.earliest_ms},
-                               {"is_time_precise", time.is_precise}});
+  nlohmann::json reply = describe_time(node_);
+  reply["markers"] = std::move(markers);
+  request.responder.send_json(reply);
 }
 
 void SnapshotService::list_snapshots(const Request& request) {

@@ -57,6 +57,7 @@ class SnapshotService {
   };
 
   void prepare_snapshots(const Request& request);
+  void plan_cut(const Request& request);
   void pause_writes(const Request& request);
   void append_markers(const Request& request);
   void list_snapshots(const Request& request);
@@ -76,7 +77,7 @@ class SnapshotService {
   void start_reads();
   void finish_read(const Result<ScanResult>& result);
   [[nodiscard]] std::vector<Replica*> get_serving_leaders() const;
-  // Also ends the pause of writes that such a set has started.
+  // Also ends the plan and the pause of writes of each such set.
   void release_sets(const std::function<bool(const SnapshotSet&)>& is_released);
   void hash_next_snapshot(const std::string& label);
   void hash_next_chunk(const std::string& label, ShardId shard);
