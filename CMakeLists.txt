@@ -32,7 +32,8 @@ include(cmake/targets.cmake)
 # In dependency order: a directory uses only those before it.
 foreach(directory
     src/common src/wire src/runtime src/net src/wal src/store src/raft src/data src/cluster
-    src/client src/shard src/worker src/node src/backup src/server src/migration src/gateway src/cli
+    src/client src/shard src/worker src/node src/backup src/archive src/server src/migration
+    src/gateway src/cli
     checker bench simulator examples clients/timing)
   add_subdirectory(${directory})
 endforeach()

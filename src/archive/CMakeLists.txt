@@ -1,0 +1,2 @@
+tandemkv_add_library(archive RECURSIVE DEPENDS
+  tandemkv_runtime OpenSSL::Crypto PkgConfig::curl PkgConfig::expat)

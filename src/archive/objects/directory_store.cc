@@ -1,0 +1,129 @@
+#include "archive/objects/directory_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <memory>
+
+#include "common/check.h"
+#include "common/file_error.h"
+#include "runtime/file_operations.h"
+
+namespace tandemkv {
+namespace {
+
+using FilePointer = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+}  // namespace
+
+Status DirectoryStore::check_root() const {
+  return ::access((root_ / ".").c_str(), X_OK) == 0
+             ? Status()
+             : make_file_error("cannot open the directory", root_);
+}
+
+// AtomicFile would not do: without O_TMPFILE, as on NFS, it publishes by a rename, which replaces
+// the file of a concurrent writer.
+Result<bool> DirectoryStore::execute_creation(std::string_view name, std::string_view bytes) {
+  const std::filesystem::path path = root_ / name;
+  const std::filesystem::path temporary_directory = root_ / incomplete_object_directory;
+  Status status = check_root();
+  for (const std::filesystem::path& directory : {temporary_directory, path.parent_path()}) {
+    status = status.is_ok() ? create_private_directory(directory) : status;
+  }
+  if (!status.is_ok()) {
+    return status;
+  }
+  std::string temporary_path = temporary_directory / "XXXXXX";
+  const int descriptor = ::mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) {
+    return make_file_error("cannot create a file in", temporary_directory);
+  }
+  const absl::Cleanup delete_temporary_file = [&] { ::unlink(temporary_path.c_str()); };
+  const FilePointer file(::fdopen(descriptor, "w"), std::fclose);
+  if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() ||
+      std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0) {
+    return make_file_error("cannot write", path);
+  }
+  const bool is_created = ::link(temporary_path.c_str(), path.c_str()) == 0;
+  // The second sync is for the link count.
+  if (is_created ? ::fsync(descriptor) != 0 : errno != EEXIST) {
+    return make_file_error("cannot create", path);
+  }
+  // Also if it exists, since its creator may not have synced the name yet.
+  status = sync_directory_entries(path.parent_path());
+  return status.is_ok() ? Result<bool>(is_created) : status;
+}
+
+Result<std::optional<std::string>> DirectoryStore::execute_read(std::string_view name,
+                                                                std::optional<ObjectRange> range) {
+  const std::filesystem::path path = root_ / name;
+  const FilePointer file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file && errno == ENOENT) {
+    const Status status = check_root();
+    return status.is_ok() ? Result(std::optional<std::string>()) : status;
+  }
+  struct stat attributes {};
+  if (!file || ::fstat(::fileno(file.get()), &attributes) != 0) {
+    return make_file_error("cannot read", path);
+  }
+  if (const auto byte_count = static_cast<std::uint64_t>(attributes.st_size);
+      byte_count > max_object_bytes) {
+    return make_error(ErrorCode::IoError, "{} has {} bytes, which exceeds max_object_bytes={}",
+                      path.native(), byte_count, max_object_bytes);
+  } else if (!range) {
+    range = {0, byte_count};
+  }
+  std::string bytes(range->byte_count, '\0');
+  if (::fseeko(file.get(), static_cast<off_t>(range->offset), SEEK_SET) != 0) {
+    return make_file_error("cannot read", path);
+  }
+  bytes.resize(std::fread(bytes.data(), 1, bytes.size(), file.get()));
+  if (std::ferror(file.get()) != 0) {
+    return make_file_error("cannot read", path);
+  }
+  return std::optional(std::move(bytes));
+}
+
+Result<DirectoryListing> DirectoryStore::execute_listing(std::string_view name) {
+  DirectoryListing listing;
+  std::error_code error;
+  std::filesystem::directory_iterator entry(root_ / name, error);
+  if (error == std::errc::no_such_file_or_directory) {
+    const Status status = check_root();
+    return status.is_ok() ? Result(listing) : status;
+  }
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    std::error_code ignored_error;  // A read of the object reports it.
+    (entry->is_directory(ignored_error) ? listing.directories : listing.objects)
+        .push_back(entry->path().filename());
+  }
+  if (error) {
+    return make_error(ErrorCode::IoError, "cannot list {}: {}", (root_ / name).native(),
+                      error.message());
+  }
+  return listing;
+}
+
+Status DirectoryStore::execute_deletion(std::string_view name) {
+  const std::filesystem::path path = root_ / name;
+  if (::unlink(path.c_str()) != 0) {
+    return errno == ENOENT ? check_root() : make_file_error("cannot delete", path);
+  }
+  // As in a bucket, a directory ends with its last object, unless every creation needs it.
+  std::filesystem::path directory = std::filesystem::path(name).parent_path();
+  while (!directory.empty() && directory != incomplete_object_directory &&
+         ::rmdir((root_ / directory).c_str()) == 0) {
+    directory = directory.parent_path();
+  }
+  // An erased object must not return after a power loss.
+  return sync_directory_entries(root_ / directory);
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,1 @@
+tandemkv_add_test(archive DEPENDS tandemkv_archive tandemkv_test_support)
