@@ -1,2 +1,2 @@
 tandemkv_add_library(archive RECURSIVE DEPENDS
-  tandemkv_runtime OpenSSL::Crypto PkgConfig::curl PkgConfig::expat)
+  tandemkv_runtime OpenSSL::Crypto PkgConfig::curl PkgConfig::expat PkgConfig::zstd)
