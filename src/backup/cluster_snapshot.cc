@@ -55,7 +55,8 @@ Status ClusterSnapshot::mark_shards(const std::vector<ShardId>& shards) {
 }
 
 Status ClusterSnapshot::take_cut() {
-  return repeat_marking(get_data_shards(admin_.get_config()), /*is_cut=*/true);
+  return repeat_marking(ShardTable(admin_.get_config().shard_count).list_data_shards(),
+                        /*is_cut=*/true);
 }
 
 Status ClusterSnapshot::repeat_marking(const std::vector<ShardId>& shards, bool is_cut) {
