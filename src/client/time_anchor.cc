@@ -1,5 +1,6 @@
 #include "client/time_anchor.h"
 
+#include <algorithm>
 #include <chrono>
 
 #include "common/instrumentation.h"
@@ -59,7 +60,15 @@ void TimeAnchor::set_anchor(const ClientReply& reply, Instant send_time) {
       std::chrono::ceil<std::chrono::milliseconds>(context_.get_time() - send_time);
   if (reply.anchor_ms > 0 && reply.anchor_age_ms <= elapsed_time.count()) {
     anchor_time_ = send_time;
-    offset_ = std::chrono::milliseconds(reply.anchor_ms) - send_time.time_since_epoch();
+    const Duration anchor_offset =
+        std::chrono::milliseconds(reply.anchor_ms) - send_time.time_since_epoch();
+    const Duration confirmed_offset =
+        anchor_offset + std::chrono::milliseconds(reply.anchor_age_ms);
+    max_offset_ = std::max(std::min(max_offset_, confirmed_offset), anchor_offset);
+    // An error within the delays of the messages shows only on the wall clock.
+    const Duration wall_offset =
+        context_.clock.get_wall_time() - context_.clock.get_time().time_since_epoch();
+    offset_ = std::clamp(wall_offset, anchor_offset, max_offset_);
   }
 }
 

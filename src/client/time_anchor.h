@@ -30,6 +30,9 @@ class TimeAnchor {
   NodeLinks& links_;
   ShardRouter& router_;
   Duration offset_{};  // The cluster time is at most this plus the monotonic time.
+  // A looser bound of the same kind, which rests on no measurement by a leader's clock alone. It
+  // keeps a wall clock that is ahead from causing rounds.
+  Duration max_offset_ = Duration::max();
   Instant anchor_time_ = Instant::min();
   Instant last_use_time_;
   ShardId last_used_shard_{};

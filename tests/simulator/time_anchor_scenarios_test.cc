@@ -46,6 +46,28 @@ class TimeAnchorScenario : public ExpiryScenario {
     run_for(1ms);
   }
 
+  // Its wall clock then does not raise an anchor that is too early.
+  TestSession open_session_with_wall_clock_behind() {
+    const TestSession session = open_anchored_session();
+    session.client->get_process().set_wall_clock_offset(-1h);
+    return session;
+  }
+
+  // The leader's clocks are 250 ms behind when the renewal arrives, and right when it is answered.
+  SimulatedNode& catch_up_during_renewal() {
+    run_for(1740ms);
+    SimulatedNode& leader = wait_for_leader();
+    const FilterId filter = drop_heartbeats(leader);
+    suspend_machines({&leader.get_process()}, 250ms);
+    wait_for_renewal_request();
+    run_for(2ms);
+    leader.get_process().set_clock_rate(25'100);
+    run_for(1ms);
+    leader.get_process().set_clock_rate(100);
+    get_network().remove_filter(filter);
+    return leader;
+  }
+
   void wait_for_renewal_request() {
     const auto count = count_requests(RequestKind::ReadTime);
     wait_until("the client renews its anchor", [&] { return *count > 0; });
@@ -138,7 +160,7 @@ TEST_F(TimeAnchorScenario, RoundCorrectsAnchorThatIsAhead) {
 }
 
 TEST_F(TimeAnchorScenario, GetsNoEarlyAnchorFromSuspendedLeader) {
-  const TestSession session = open_anchored_session();
+  const TestSession session = open_session_with_wall_clock_behind();
   run_for(1850ms);
   SimulatedNode& leader = wait_for_leader();
   const FilterId filter = drop_heartbeats(leader);
@@ -152,7 +174,7 @@ TEST_F(TimeAnchorScenario, GetsNoEarlyAnchorFromSuspendedLeader) {
 }
 
 TEST_F(TimeAnchorScenario, GetsNoEarlyAnchorFromLeaderWhoseClockRunsFast) {
-  const TestSession session = open_anchored_session();
+  const TestSession session = open_session_with_wall_clock_behind();
   run_for(1990ms);
   const FilterId filter = drop_heartbeats(wait_for_leader());
   wait_for_renewal_request();
@@ -167,21 +189,40 @@ TEST_F(TimeAnchorScenario, GetsNoEarlyAnchorFromLeaderWhoseClockRunsFast) {
 
 // Only the leader's machine has a fault. A hypervisor may advance the clocks after a suspension.
 TEST_F(TimeAnchorScenario, HidesExpiredRecordAtLeaderThatCaughtUpAndIsSuspendedAgain) {
-  const TestSession session = open_anchored_session();
-  run_for(1740ms);
-  SimulatedNode& leader = wait_for_leader();
-  const FilterId filter = drop_heartbeats(leader);
-  suspend_machines({&leader.get_process()}, 250ms);
-  wait_for_renewal_request();
-  run_for(2ms);
-  leader.get_process().set_clock_rate(25'100);
-  run_for(1ms);
-  leader.get_process().set_clock_rate(100);
-  get_network().remove_filter(filter);
+  const TestSession session = open_session_with_wall_clock_behind();
+  SimulatedNode& leader = catch_up_during_renewal();
   write_offer(250ms);
   run_for(100ms);
   ASSERT_EQ(&wait_for_leader(), &leader);
   EXPECT_EQ(execute_after_suspension(session, make_read()).results.at(0).value, std::nullopt);
+}
+
+// The slow reply hides from the client's monotonic clock that the anchor is too early.
+TEST_F(TimeAnchorScenario, HidesExpiredRecordAfterEarlyAnchorWithSlowReply) {
+  for (const Duration wall_clock_offset : {Duration(0s), Duration(1h)}) {
+    const TestSession session = open_anchored_session();
+    session.client->get_process().set_wall_clock_offset(wall_clock_offset);
+    SimulatedNode& leader = catch_up_during_renewal();
+    delay_time_answer(session);
+    write_offer(250ms);
+    run_for(100ms);
+    ASSERT_EQ(&wait_for_leader(), &leader);
+    EXPECT_EQ(execute_after_suspension(session, make_read()).results.at(0).value, std::nullopt);
+    run_for(70s);
+  }
+}
+
+TEST_F(TimeAnchorScenario, NeedsNoRoundWithWallClockAhead) {
+  write_offer(1h);
+  const TestSession session = open_anchored_session();
+  session.client->get_process().set_wall_clock_offset(1h);
+  run_for(10ms);
+  const auto request_count = count_heartbeat_requests();
+  for (int count = 0; count < 3; ++count) {
+    run_for(7s);
+    EXPECT_EQ(execute_request(session, make_read()).results.at(0).value, "seller");
+  }
+  EXPECT_EQ(*request_count, 0);
 }
 
 TEST_F(TimeAnchorScenario, CountsRenewedAnchorFromItsRequest) {
