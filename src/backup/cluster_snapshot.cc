@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/keys.h"
+#include "common/shard_table.h"
 #include "runtime/random_seed.h"
 #include "wire/codec.h"
 
