@@ -106,6 +106,10 @@ ClusterOptions draw_options(std::uint64_t seed) {
   if (random.draw_boolean(0.4)) {
     options.datagrams = draw_datagram_options(random);
   }
+  if (random.draw_boolean(0.2)) {
+    const Duration failure_timeout = options.settings.failure_timeout;
+    options.settings.cut_interval = random.draw_duration(failure_timeout / 2, 2 * failure_timeout);
+  }
   return options;
 }
 

@@ -61,6 +61,9 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
   if (random_.draw_boolean(0.25)) {
     payments_.emplace(cluster, clients_, period / 20);
   }
+  if (cluster.get_config().settings.cut_interval > Duration::zero()) {
+    cuts_.emplace(cluster, clients_, period / 30);
+  }
 }
 
 void Workload::start_burst() {
@@ -82,6 +85,9 @@ void Workload::start_burst() {
   }
   if (additions_) {
     additions_->start_step();
+  }
+  if (cuts_) {
+    cuts_->start_chain();
   }
   for (Player& player : players_) {
     player.burst_request_count =
@@ -120,6 +126,9 @@ void Workload::check_liveness(Duration timeout) {
   }
   if (additions_) {
     additions_->stop_traffic();
+  }
+  if (cuts_) {
+    cuts_->stop_traffic();
   }
   if (subscriptions_) {
     subscriptions_->stop_traffic();

@@ -8,6 +8,7 @@
 #include "simulator/addition_workload.h"
 #include "simulator/cluster/simulated_cluster.h"
 #include "simulator/collection_workload.h"
+#include "simulator/cut_workload.h"
 #include "simulator/fence_workload.h"
 #include "simulator/idempotency_workload.h"
 #include "simulator/key_expiry_workload.h"
@@ -79,6 +80,7 @@ class Workload {
   std::optional<RollbackWorkload> rollbacks_;
   std::optional<FenceWorkload> fences_;
   std::optional<AdditionWorkload> additions_;
+  std::optional<CutWorkload> cuts_;
   std::optional<SubscriptionWorkload> subscriptions_;
   Duration max_background_interval_;
   Duration max_burst_interval_;

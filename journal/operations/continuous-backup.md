@@ -24,12 +24,8 @@ Requests thus carry the marker of Chandy and Lamport. Bases are independent, and
 
 ## Logged cuts
 
-- **CB1 (tick).** While a stored setting is on, a node acts at each whole second of its steady time. Its leaders admit one more than the highest *served* epoch that it knew half a second earlier.
-  Heartbeats need an added field for that, since their present epoch is the proposed one. The epoch stays a counter, so no wrong clock can reach R8's limit.
-- **CB2 (lead).** A leader keeps its proposed epoch 32 to 64 above its served one. Otherwise E2 would block causal requests at the next tick whenever a quorum's disks stall. A backup's plan (E5) is then that many ticks ahead, so no tick overtakes it.
-- **CB3 (entry).** Whenever its served epoch rises, and before the request that raised it runs, a leader appends a `Cut` entry. That *closes* the cuts above the previous epoch, up to its own. It has the fields of `ArchivedCut`:
-  those epochs, the shard's hash range, the time, and the oldest index of a lock or kept result. A rise of the served epoch also marks the planned cuts (E6), so `PlannedCuts` becomes the one function that raises it.
-- **CB4 (failover).** A term's first `Cut` entry follows the replay, precedes the view, and **closes only its own epoch**. A leader with deferred requests (D7) appends none. One that is handing over appends none either, and its next closes only its own epoch.
+CB1 to CB4 are in [core.md](../../docs/rules/core.md#cuts). [logged-cuts](../protocol/logged-cuts.md) says where they differ from the first design.
+
 - **CB5 (transactions).** A cut is *complete* once the committed entries that close it cover every hash. `list_committed_effects` resolves its locks, also where no decision is logged yet.
 
 R4 ensures that no other shard depends on a lost write. A replayed write's original epoch is unknown, but E3 bounds it, and CB4 omits the ambiguous cuts.

@@ -2,9 +2,10 @@
 
 namespace tandemkv::simulator {
 
-void run_change_feed(SimulatedCluster& cluster, ChangeFeed& feed, Duration timeout) {
+void run_change_feed(SimulatedCluster& cluster, ChangeFeed& feed, Duration timeout,
+                     const std::function<bool()>& is_done) {
   const Instant deadline = cluster.get_scheduler().get_time() + timeout;
-  while (!cluster.has_violation()) {
+  while (!cluster.has_violation() && !is_done()) {
     const std::map<NodeId, ChangeQuery> queries = feed.make_queries(cluster.get_map().placement);
     if (queries.empty()) {
       return;

@@ -66,6 +66,7 @@ std::string ReplicaInvariants::check_entry(ShardHistory& history, const Replica&
   }
   committed.hash = hash;
   const auto entry = decode_trusted<Entry>(log.get_entry(index));
+  cuts_.add_entry(replica.get_shard(), index, entry);
   if (entry.has_request() && !history.request_indexes.emplace(entry.id, index).second) {
     return fmt::format("index={} and index={} have the same request id",
                        history.request_indexes[entry.id], index);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/node.h"
+#include "simulator/cluster/cut_checker.h"
 
 namespace tandemkv::simulator {
 
@@ -21,6 +22,7 @@ class ReplicaInvariants {
 
   // The highest that any replica has reached.
   LogIndex get_commit_index(ShardId shard) { return shards_[shard].entries.size(); }
+  [[nodiscard]] const CutChecker& get_cuts() const { return cuts_; }
 
  private:
   struct CommittedEntry {
@@ -40,10 +42,11 @@ class ReplicaInvariants {
   };
 
   static std::string check_leader(ShardHistory& history, const Replica& replica);
-  static std::string check_entry(ShardHistory& history, const Replica& replica, LogIndex index);
+  std::string check_entry(ShardHistory& history, const Replica& replica, LogIndex index);
 
   std::map<ShardId, ShardHistory> shards_;
   std::map<std::pair<NodeId, ShardId>, Progress> progress_;
+  CutChecker cuts_;
 };
 
 }  // namespace tandemkv::simulator

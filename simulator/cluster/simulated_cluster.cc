@@ -435,6 +435,7 @@ std::optional<checker::Timestamp> SimulatedCluster::get_max_expiry_error() const
 }
 
 void SimulatedCluster::check_history() {
+  report_violation(get_cuts().check_cuts());
   if (has_violation()) {
     return;
   }

@@ -61,6 +61,7 @@ class SimulatedCluster {
   // Returns the serving leader with the highest term, or null.
   SimulatedNode* find_leader(ShardId shard);
   bool is_created(ShardId shard) { return invariants_.get_commit_index(shard) > 0; }
+  [[nodiscard]] const CutChecker& get_cuts() const { return invariants_.get_cuts(); }
   // One attempt of `tandemkv cluster create`.
   void create_cluster();
   // True if node runs on a disk that the cluster refuses.

@@ -1,8 +1,6 @@
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include "backup/backup_reader.h"
 #include "backup/backup_writer.h"
+#include "cli/part_option.h"
 #include "cli/transfer_support.h"
 #include "common/check.h"
 
@@ -16,17 +14,6 @@ struct BackupOptions : TransferOptions {
   std::vector<std::filesystem::path> input_paths;
   bool is_partial = false;
 };
-
-BackupPart parse_part(const std::string& text) {
-  const std::pair<std::string, std::string> numbers = absl::StrSplit(text, absl::MaxSplits('/', 1));
-  BackupPart part;
-  if (!absl::SimpleAtoi(numbers.first, &part.number) ||
-      !absl::SimpleAtoi(numbers.second, &part.count) || part.number < 1 ||
-      part.number > part.count) {
-    throw CLI::ValidationError("--part", "expected N/COUNT with N from 1 to COUNT, not " + text);
-  }
-  return part;
-}
 
 Status run_backup(AdminClient& admin, const BackupOptions& options) {
   ClusterConfig config = admin.get_config();
@@ -90,12 +77,12 @@ void add_backup_commands(CLI::App& program) {
   backup.add_option("FILE", options->output_path, "File to create, or - for the standard output")
       ->required();
   add_jobs_option(backup, *options);
-  CLI::Option* const part = backup.add_option_function<std::string>(
-      "--part", [options](const std::string& text) { options->part = parse_part(text); },
+  CLI::Option* const part = add_part_option(
+      backup, options->part,
       "Save only this share of the shards. Start all parts together, on any machines");
   CLI::Option* const name =
       backup.add_option("--name", options->name, "New name by which the parts find each other");
-  part->type_name("N/COUNT")->needs(name);
+  part->needs(name);
   name->check(make_nonempty_validator())->needs(part);
 
   CLI::App& verify = *program.add_subcommand("verify-backup", "Check that a backup is complete");

@@ -1,6 +1,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/time/clock.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <memory>
@@ -8,6 +9,8 @@
 
 #include "cli/admin_support.h"
 #include "cli/change_json.h"
+#include "cli/part_option.h"
+#include "cluster/admin/change_round.h"
 #include "cluster/admin/map_client.h"
 #include "cluster/change_feed.h"
 #include "common/file_error.h"
@@ -30,6 +33,9 @@ struct ChangesArguments {
   std::optional<std::string> since;
   std::optional<std::string> cursor;
   bool follows_log = false;
+  BackupPart part;
+  std::vector<std::string> fields;
+  std::optional<WriteSource> source;
 };
 
 // The contents of a printed cursor.
@@ -67,13 +73,47 @@ Result<std::int64_t> parse_start_time(const std::string& text) {
   return absl::ToUnixMillis(time);
 }
 
+// A child belongs to the part of its parent, so that one process prints a key's writes in order.
+bool is_in_part(const BackupPart& part, const ShardTable& shards, ShardId shard) {
+  while (shard > shards.get_metadata_shard()) {
+    shard = shards.get_parent(shard);
+  }
+  return part.has_shard(shard);
+}
+
+// Returns write with only the selected changes, or nothing if none remains. A change of the whole
+// record concerns every field.
+std::optional<LoggedWrite> select_changes(const ChangesArguments& arguments, LoggedWrite write) {
+  std::erase_if(write.changes, [&](const ChangeView& change) {
+    return !arguments.fields.empty() && change.kind != ChangeKind::DeleteRecord &&
+           change.kind != ChangeKind::ExpireRecord &&
+           (change.kind == ChangeKind::SetExpiry ||
+            std::ranges::none_of(arguments.fields, [&](std::string_view field) {
+              return field.ends_with('*')
+                         ? change.field.starts_with(field.substr(0, field.size() - 1))
+                         : change.field == field;
+            }));
+  });
+  return write.source == arguments.source.value_or(write.source) &&
+                 (arguments.fields.empty() || !write.changes.empty())
+             ? std::optional(std::move(write))
+             : std::nullopt;
+}
+
 Result<FeedPosition> make_start_position(const ChangesArguments& arguments, ClusterId cluster_id,
                                          const ShardTable& shards) {
+  if (const std::uint32_t founding_count = to_integer(shards.get_metadata_shard());
+      arguments.part.count > founding_count) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--part has COUNT={}, but the cluster was created with shard_count={}",
+                      arguments.part.count, founding_count);
+  }
   FeedPosition position{
       .cluster_id = cluster_id,
       .filter = {arguments.key.value_or(arguments.prefix), arguments.key.has_value()}};
   for (const ShardId shard : shards.list_data_shards()) {
-    if (!arguments.key || shards.get_key_shard(*arguments.key) == shard) {
+    if (arguments.key ? shards.get_key_shard(*arguments.key) == shard
+                      : is_in_part(arguments.part, shards, shard)) {
       position.cursors.push_back({shard, arguments.since ? 0U : 1U});
     }
   }
@@ -104,6 +144,15 @@ Result<FeedPosition> make_start_position(const ChangesArguments& arguments, Clus
                       stored.filter.is_whole_key ? "--key" : "--prefix",
                       quote_bytes(stored.filter.key_prefix));
   }
+  for (ShardId shard{}; !arguments.key && shard < shards.get_metadata_shard();
+       shard = get_successor(shard)) {
+    if (arguments.part.has_shard(shard) !=
+        (std::ranges::count(stored.cursors, shard, &ChangeCursor::shard) > 0)) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "--cursor was not printed with --part {}/{}; repeat its --part",
+                        arguments.part.number, arguments.part.count);
+    }
+  }
   stored.version = cursor_version;
   return stored;
 }
@@ -111,27 +160,8 @@ Result<FeedPosition> make_start_position(const ChangesArguments& arguments, Clus
 // Returns an error that no retry will remove.
 Status run_round(AdminClient& admin, ChangeFeed& feed, std::map<NodeId, ChangeQuery>& queries,
                  Status& last_error) {
-  std::vector<AdminCall> calls;
-  calls.reserve(queries.size());
-  for (auto& [node, query] : queries) {
-    calls.push_back(
-        {node,
-         "read_changes",
-         {{"query", absl::Base64Escape(encode_to_string(query))},
-          {"extension", absl::Base64Escape(encode_to_string(ChangeQueryExtension{query}))}}});
-  }
-  const std::vector<Result<std::string>> bodies = admin.execute_calls(calls);
-  for (std::size_t index = 0; index < calls.size(); ++index) {
-    const Result<std::string>& body = bodies[index];
-    if (body.is_ok()) {
-      feed.handle_reply(calls[index].node, *body);
-      continue;
-    }
-    last_error = body.get_status();
-    if (last_error.code == ErrorCode::Unauthorized) {
-      return last_error;
-    }
-    feed.handle_error(calls[index].node, last_error.code);
+  if (Status status = run_change_round(admin, feed, queries, last_error); !status.is_ok()) {
+    return status;
   }
   if (const std::optional<ShardId> shard = feed.find_replaced_shard()) {
     return make_error(ErrorCode::InvalidArgument,
@@ -218,7 +248,11 @@ Status run_changes(AdminClient& admin, const ChangesArguments& arguments) {
   std::size_t gap_count = 0;
   ChangeFeed feed(
       position->filter, position->cursors, arguments.follows_log,
-      [&](const LoggedWrite& write) { print_line(format_write(write)); },
+      [&](const LoggedWrite& write) {
+        if (const std::optional<LoggedWrite> selected = select_changes(arguments, write)) {
+          print_line(format_write(*selected));
+        }
+      },
       [&](ShardId shard, const HistoryGap& gap) {
         ++gap_count;
         print_line(format_gap(shard, gap));
@@ -267,6 +301,17 @@ void add_changes_command(CLI::App& program) {
           ->type_name("TIME");
   command.add_option("--cursor", arguments->cursor, "Continue after a printed cursor")
       ->excludes(since);
+  add_part_option(command, arguments->part, "Only this share of the shards")->excludes(key);
+  command.add_option("--field", arguments->fields, "Only this field, or these if it ends with *")
+      ->allow_extra_args(false);
+  command
+      .add_option_function<std::string>(
+          "--consistency",
+          [arguments](const std::string& name) {
+            arguments->source = name == "causal" ? WriteSource::Causal : WriteSource::Strong;
+          },
+          "Only the writes of such requests")
+      ->check(CLI::IsMember({"causal", "strong"}));
   command.add_flag("--follow", arguments->follows_log, "Print later writes too, until a signal");
 }
 

@@ -19,6 +19,13 @@ ChangeFeed::ChangeFeed(ChangeFilter filter, const std::vector<ChangeCursor>& cur
   }
 }
 
+ChangeFeed::ChangeFeed(const std::vector<ChangeCursor>& cursors, std::int64_t start_time_ms,
+                       RunHandler handle_run, GapHandler handle_gap)
+    : ChangeFeed({.start_time_ms = start_time_ms, .reads_entries = true}, cursors,
+                 /*follows_log=*/true, {}, std::move(handle_gap)) {
+  handle_run_ = std::move(handle_run);
+}
+
 void ChangeFeed::set_cursor(ShardFeed& shard, ChangeCursor cursor) {
   // The gap of a search by time says nothing about a search by index.
   const bool is_time_resolved = shard.cursor.next_index == 0 && cursor.next_index != 0;
@@ -126,12 +133,18 @@ void ChangeFeed::handle_reply(NodeId node, std::string_view body) {
   Decoder decoder(body);
   decoder(page);
   if (decoder.is_ok()) {
-    LoggedWrite write;
-    for (Decoder writes(page.writes); !writes.is_at_end();) {
-      writes(write);
-      CHECK_INVARIANT(writes.is_ok(), "node {} has sent a malformed write", node);
-      shards_.at(write.shard).has_round_write = true;
-      handle_write_(write);
+    const auto deliver_items = [&](auto item, const auto& handle_item) {
+      for (Decoder items(page.writes); !items.is_at_end();) {
+        items(item);
+        CHECK_INVARIANT(items.is_ok(), "node {} has sent a malformed write", node);
+        shards_.at(item.shard).has_round_write = true;
+        handle_item(item);
+      }
+    };
+    if (filter_.reads_entries) {
+      deliver_items(LoggedRun(), handle_run_);
+    } else {
+      deliver_items(LoggedWrite(), handle_write_);
     }
     for (const ShardProgress& progress : page.shards) {
       ShardFeed& shard = shards_.at(progress.cursor.shard);

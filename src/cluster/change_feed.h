@@ -15,12 +15,18 @@ namespace tandemkv {
 class ChangeFeed {
  public:
   using WriteHandler = std::function<void(const LoggedWrite&)>;
+  using RunHandler = std::function<void(const LoggedRun&)>;
   using GapHandler = std::function<void(ShardId, const HistoryGap&)>;
 
   // Without follows_log, each shard ends with the log that its leader has at the first contact,
   // and the decisions of the transactions that are prepared in it (Y5).
   ChangeFeed(ChangeFilter filter, const std::vector<ChangeCursor>& cursors, bool follows_log,
              WriteHandler handle_write, GapHandler handle_gap);
+
+  // CB6: follows the entries themselves. A cursor with the next_index 0 starts at or before
+  // start_time_ms.
+  ChangeFeed(const std::vector<ChangeCursor>& cursors, std::int64_t start_time_ms,
+             RunHandler handle_run, GapHandler handle_gap);
 
   // Starts a round. placement has the replicas of each shard. Returns nothing at the end.
   std::map<NodeId, ChangeQuery> make_queries(const std::vector<std::vector<NodeId>>& placement);
@@ -69,6 +75,7 @@ class ChangeFeed {
   const bool follows_log_;
   const WriteHandler handle_write_;
   const GapHandler handle_gap_;
+  RunHandler handle_run_;
   std::map<ShardId, ShardFeed> shards_;
   bool has_progress_ = false;
   std::optional<ShardId> replaced_shard_;

@@ -1,12 +1,13 @@
 #pragma once
 
-// The arguments and the reply of the admin command "read_changes" (Y1 to Y6).
+// The arguments and the reply of the admin commands "read_changes" (Y1 to Y6) and "read_log" (CB6).
 
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "common/types.h"
+#include "raft/messages.h"
 #include "wire/log_anchor.h"
 #include "wire/subscriptions.h"
 
@@ -16,6 +17,8 @@ struct ChangeFilter {
   std::string key_prefix;
   bool is_whole_key = false;
   std::int64_t start_time_ms = 0;
+  // CB6: the page has LoggedRuns. It is not encoded: the admin command "read_log" sets it.
+  bool reads_entries = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.key_prefix, self.is_whole_key, self.start_time_ms);
@@ -72,6 +75,14 @@ struct LoggedWrite {
   }
 };
 
+// Consecutive committed entries of one term, with their checksums (L4).
+struct LoggedRun {
+  ShardId shard{};
+  EntryRun run;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.run); }
+};
+
 // Entries that a replica does not have. Its history continues at end_index.
 struct HistoryGap {
   LogIndex first_index = 0;
@@ -110,7 +121,7 @@ struct LeaderProgress {
 struct ChangePage {
   // Those of the query of which the node has a replica, except for those of the last two lists.
   std::vector<ShardProgress> shards;
-  std::string_view writes;  // Encoded LoggedWrites, in the order of each shard's log.
+  std::string_view writes;  // Encoded LoggedWrites or LoggedRuns, in the order of each shard's log.
   std::vector<LeaderProgress> leaders;
   // Y3: the replica may have the next entries, but cannot give them now.
   std::vector<ShardId> withheld_shards;

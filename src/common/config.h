@@ -39,6 +39,9 @@ struct Settings {
   Duration leader_return_delay = std::chrono::seconds(5);
   Duration commit_notice_delay = std::chrono::milliseconds(200);  // 0: clients pull notices.
   bool confirm_epochs_ahead = true;
+  // CB1. An archive can be restored only to a logged cut. Off, since each cut writes to the WAL of
+  // every idle node. `archive run` turns it on. See journal/protocol/logged-cuts.md.
+  Duration cut_interval{};
   // V7. Saves the operator's vouch after a reboot. Off, since an old copy of a disk would then lose
   // writes silently. Turn it on where no disk is ever restored. See
   // journal/bugs/identity/sole-replica-loses-wal-end.md.

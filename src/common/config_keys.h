@@ -75,6 +75,9 @@ void visit_settings_keys(auto& settings, auto&& visit) {
         duration_or_zero_range);
   visit("confirm_epochs_ahead", settings.confirm_epochs_ahead,
         "Confirms higher epochs before a request needs them.");
+  visit("cut_interval", settings.cut_interval,
+        "Time between the points to which an archive can be restored. 0: there are none.",
+        duration_or_zero_range);
   visit("trust_disks_after_reboot", settings.trust_disks_after_reboot,
         "Replaces `shard vouch`. Only if no disk is ever restored from a copy or snapshot.");
   visit("retained_log_bytes", settings.retained_log_bytes,

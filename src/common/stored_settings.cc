@@ -12,10 +12,11 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::array<std::string_view, 9> stored_keys = {
+constexpr std::array<std::string_view, 10> stored_keys = {
     "strong_only_fields",       "settings.tick_interval",       "settings.heartbeat_interval",
     "settings.failure_timeout", "settings.leader_return_delay", "settings.lock_timeout",
-    "settings.client_expiry",   "settings.repair_delay",        "settings.max_moves_per_node"};
+    "settings.client_expiry",   "settings.repair_delay",        "settings.max_moves_per_node",
+    "settings.cut_interval"};
 
 std::string get_key(const std::string& assignment) {
   return assignment.substr(0, assignment.find('='));

@@ -199,6 +199,7 @@ Instant Node::run_pending_work() {
       run_timers(get_time() - due_time);
     }
     wake_time = std::min(wake_time, resume_time_waiters());
+    wake_time = std::min(wake_time, tick_cuts());
     spread_epoch();
     wake_time = std::min(wake_time, worker_.run_replicas());
     wake_time = std::min(wake_time, client_.run_pending_work());
@@ -309,6 +310,26 @@ void Node::spread_cluster_version() {
     links_.send_settings_notices();
     connections_->follow_cluster_version();
   }
+}
+
+// All nodes tick at about the same time, from an epoch that they sampled between two ticks. So the
+// epoch rises by one per interval, whatever their number.
+Instant Node::tick_cuts() {
+  const Duration half_interval = config_.settings.cut_interval / 2;
+  if (half_interval <= Duration::zero()) {
+    return Instant::max();
+  }
+  const Instant now = get_time();
+  if (now >= next_cut_time_ || next_cut_time_ > now + half_interval) {
+    const Duration steady_time = cluster_clock_.get_steady_time();
+    next_cut_time_ = now + half_interval - steady_time % half_interval;
+    if (steady_time / half_interval % 2 == 0) {
+      worker_.advance_epochs(sampled_epoch_);
+    } else {
+      sampled_epoch_ = links_.get_highest_epoch();
+    }
+  }
+  return next_cut_time_;
 }
 
 // After any election, clients carry its epoch to every shard, where they would wait for E2. Leaders

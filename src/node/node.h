@@ -100,6 +100,8 @@ class Node {
   bool schedule_tick();
   void run_timers(Duration lateness);
   void spread_epoch();
+  // CB1. Returns the latest time for the next call.
+  Instant tick_cuts();
   // Returns the latest time for the next call.
   Instant renew_marker();
   void spread_cluster_version();
@@ -130,6 +132,8 @@ class Node {
   bool needs_first_checkpoint_ = false;
   bool is_writing_startup_batch_ = false;
   Epoch spread_epoch_ = Epoch::None;
+  Epoch sampled_epoch_ = Epoch::None;  // The highest one, at the middle of a cut_interval.
+  Instant next_cut_time_ = Instant::min();
   Instant next_tick_time_;
   Instant active_time_;               // Of the last request, WAL write or change of a link.
   std::uint64_t activity_count_ = 0;  // Of those, at that time.

@@ -35,7 +35,7 @@ void PlannedCuts::append_markers(Epoch max_epoch) {
       continue;
     }
     marker_indexes_.emplace(cut->first, append_marker(cut->first));
-    leader_.raise_served_epoch(cut->second);
+    logged_cuts_.raise_served_epoch(cut->second);
     cut = unmarked_cuts_.erase(cut);
   }
 }

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "shard/logged_cuts.h"
 #include "shard/request/executor.h"
 
 namespace tandemkv {
@@ -16,8 +17,9 @@ namespace tandemkv {
 // The cuts that one leader has been told to mark, by label.
 class PlannedCuts {
  public:
-  PlannedCuts(const RaftState& raft, RaftLeader& leader, Executor& executor)
-      : raft_(raft), leader_(leader), executor_(executor) {}
+  PlannedCuts(const RaftState& raft, RaftLeader& leader, Executor& executor,
+              LoggedCuts& logged_cuts)
+      : raft_(raft), leader_(leader), executor_(executor), logged_cuts_(logged_cuts) {}
 
   // Has no effect if label is planned already, or if the leader has served epoch, since its log may
   // then have entries that follow the cut (E5). Precondition: the leader serves.
@@ -26,10 +28,14 @@ class PlannedCuts {
   // True while a request with the cut's epoch would wait for a quorum (E7).
   [[nodiscard]] bool is_unconfirmed(const std::string& label) const;
 
-  // Call with the epoch of a request before the request runs (E6).
+  // Call with the epoch of a request before the request runs (E6, CB3), and with that of a tick.
+  // Serves the epoch if it is confirmed.
   void mark_cuts(Epoch epoch) {
-    if (!unmarked_cuts_.empty()) [[unlikely]] {
+    if (epoch > leader_.get_served_epoch()) [[unlikely]] {
       append_markers(epoch);
+      if (epoch <= leader_.get_confirmed_epoch()) {
+        logged_cuts_.raise_served_epoch(epoch);
+      }
     }
   }
   // Marks the cut unless a request has. Returns the marker's index, or nothing without a plan.
@@ -46,6 +52,7 @@ class PlannedCuts {
   const RaftState& raft_;
   RaftLeader& leader_;
   Executor& executor_;
+  LoggedCuts& logged_cuts_;
 };
 
 }  // namespace tandemkv

@@ -242,6 +242,9 @@ void ShardLeader::handle_time_change() {
 
 void ShardLeader::admit_requests() {
   if (leader_.is_serving()) {
+    if (logged_cuts_.needs_first_cut()) {
+      advance_epoch(Epoch::None);
+    }
     queues_.wake_admission_queue();
     run_ready_waiters();
   }

@@ -62,6 +62,10 @@ class ShardLeader {
   // A marker that belongs to no cut.
   LogIndex append_marker(std::string_view label) { return cuts_.append_marker(label); }
   [[nodiscard]] PlannedCuts& get_planned_cuts() { return cuts_; }
+  // CB1: a tick. See LoggedCuts::choose_epoch.
+  void advance_epoch(Epoch highest_epoch) {
+    cuts_.mark_cuts(logged_cuts_.choose_epoch(highest_epoch));
+  }
   // Replaces the shard's mismatch. Precondition: the leader serves, at cluster version 4.
   void append_hash_mismatch(const HashMismatch& mismatch);
 
@@ -106,7 +110,8 @@ class ShardLeader {
   SlicedRequests sliced_requests_;
   ReplyQueue replies_;
   RequestGate gate_;
-  PlannedCuts cuts_{raft_, leader_, executor_};
+  LoggedCuts logged_cuts_{environment_, raft_, leader_, executor_};
+  PlannedCuts cuts_{raft_, leader_, executor_, logged_cuts_};
   RequestRules rules_;
   Maintenance maintenance_;
   ExpiryScanner expiry_scanner_;

@@ -292,18 +292,21 @@ void HistoryReader::scan_run(Job& job, ShardScan& scan, EntryRun run, std::int64
   // L4: the entries from a bad one on are a gap, for which the reader asks the other replicas.
   cut_run_at_bad_entry(scan.cursor.shard, run, std::max<LogIndex>(next_index, 1) - 1);
   LogIndex index = run.previous.index;
+  const char* item_end = run.entries.data();
+  EntryRun selected{.term = run.term};
   for (Decoder decoder(run.entries); scan.is_scanning && !decoder.is_at_end();) {
     std::string_view entry;
     decoder(entry);
+    const char* const item_begin = std::exchange(item_end, entry.data() + entry.size());
     if (++index > scan.commit_index) {
       scan.has_pending_entry = true;
       resolve_start_time(scan);
-      return;
+      break;
     }
     const Term committed_term = scan.get_position(index).term;
     if (run.term != committed_term) {
       COVER_BRANCH("Y1_replaced_entry_skipped");
-      return;
+      break;
     }
     if (index < scan.first_trusted_index) {
       continue;
@@ -316,8 +319,17 @@ void HistoryReader::scan_run(Job& job, ShardScan& scan, EntryRun run, std::int64
       scan.is_scanning = false;
     } else if (index == next_index) {
       ++next_index;
-      add_writes(job, {scan.cursor.shard, index, time_ms}, decode_trusted<Entry>(entry));
+      if (!job.filter.reads_entries) {
+        add_writes(job, {scan.cursor.shard, index, time_ms}, decode_trusted<Entry>(entry));
+      } else if (selected.entries.empty()) {
+        selected = {scan.get_position(index - 1), run.term, {item_begin, item_end}};
+      } else {
+        selected.entries = {selected.entries.data(), item_end};
+      }
     }
+  }
+  if (!selected.entries.empty()) {
+    encode_fields(job.writes, LoggedRun{scan.cursor.shard, selected});
   }
 }
 

@@ -246,6 +246,14 @@ void Worker::propose_epoch(Epoch epoch) {
   }
 }
 
+void Worker::advance_epochs(Epoch highest_epoch) {
+  for (Replica* replica : replicas_.get_replicas()) {
+    if (ShardLeader* leader = replica->get_leader()) {
+      leader->advance_epoch(highest_epoch);
+    }
+  }
+}
+
 void Worker::run_requests() {
   const Instant now = environment_.clock.get_time();
   work_scheduler_.run_waiters(now, [&](ShardId shard) {

@@ -71,6 +71,8 @@ class Worker {
   // Call after ClusterClock::update_bounds, while samples are requested.
   void handle_time_change();
   void propose_epoch(Epoch epoch);
+  // As ShardLeader::advance_epoch, for each leader.
+  void advance_epochs(Epoch highest_epoch);
 
   // One loop iteration calls these in order, and start_tick only if a tick is due.
   // Runs the requests that have arrived or may resume, and sends what has become durable.

@@ -107,6 +107,23 @@ TEST_F(UnreplayedRequestScenario, RefusesOnlyTheRecordsOfTheWrite) {
   EXPECT_EQ(read_other_record(1).results.at(0).value, "1");
 }
 
+// CB4: the cut would lack a complete write.
+TEST_F(UnreplayedRequestScenario, ClosesNoCutUntilTheReplay) {
+  options_.settings.cut_interval = 200ms;
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", make_traced_value(1, {})));
+  const std::size_t cut_count = cluster_->get_cuts().list_complete_cuts().size();
+  const Request delivery = make_set(Strong, "item", make_traced_value(2, {1}), second_shard);
+  ASSERT_TRUE(
+      execute_request({session_.client, session_.client->open_session()}, delivery).is_ok());
+  run_for(1s);
+
+  EXPECT_EQ(cluster_->get_cuts().list_complete_cuts().size(), cut_count);
+  restart_former_leader();
+  wait_until("a cut is complete",
+             [&] { return cluster_->get_cuts().list_complete_cuts().size() > cut_count; });
+}
+
 // R11: the later replay would skip a complete write of a fenceable client.
 TEST_F(UnreplayedRequestScenario, RefusesFence) {
   start_with_cold_record();

@@ -171,10 +171,11 @@ void rebuild_replica(Node& node, const Json& arguments, const AdminResponder& re
   }
 }
 
-void read_changes(Node& node, const Json& arguments, const AdminResponder& responder) {
+void read_history(Node& node, bool reads_entries, const Json& arguments,
+                  const AdminResponder& responder) {
   std::string bytes;
   std::string extension_bytes;
-  ChangeQuery query;
+  ChangeQuery query{.filter = {.reads_entries = reads_entries}};
   ChangeQueryExtension extension{query};
   const Status status =
       absl::Base64Unescape(arguments.at("query").get<std::string>(), &bytes) &&
@@ -201,7 +202,8 @@ AdminService::AdminService(Node& node)
       std::bind_front(&AdminService::handle_request, this),
       std::bind_front(&SnapshotService::handle_close, &snapshot_service_));
   add_purge_commands(node, handlers_);
-  add_command("read_changes", std::bind_front(read_changes, std::ref(node)));
+  add_command("read_changes", std::bind_front(read_history, std::ref(node), false));
+  add_command("read_log", std::bind_front(read_history, std::ref(node), true));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
   add_command("get_identity", [&node](const Json& arguments, const AdminResponder& responder) {
     Json reply = node.get_identity().make_report();

@@ -121,6 +121,7 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
     case EntryKind::ExpireRecord:
     case EntryKind::AssignDeadlines:
     case EntryKind::Marker:
+    case EntryKind::Cut:
     case EntryKind::TermLeader:
       break;
   }
@@ -142,6 +143,16 @@ ControlState ControlState::make_child_state(const SplitDetail& detail) const {
   child.split_ = {detail.child_range, 0, detail.split_hashes};
   child.has_extensions_ = true;
   return child;
+}
+
+LogIndex ControlState::find_oldest_open_index(LogIndex max_index) const {
+  for (const auto& item : locks_.get_items()) {
+    max_index = std::min(max_index, item.second.index);
+  }
+  for (const auto& [id, kept] : kept_results_) {
+    max_index = std::min(max_index, kept.completion.index);
+  }
+  return max_index;
 }
 
 void ControlState::keep_result(const Entry& entry, LogIndex index, KeptResult kept) {

@@ -112,6 +112,8 @@ class ControlState {
   [[nodiscard]] const KeptResult* find_kept_result(const RequestId& id) const;
   // Sorted by id.
   [[nodiscard]] std::vector<std::pair<RequestId, const KeptResult*>> list_kept_results() const;
+  // Returns the lowest index of a lock or a kept result, or max_index if that is lower.
+  [[nodiscard]] LogIndex find_oldest_open_index(LogIndex max_index) const;
   // Has no members until a view entry is applied.
   [[nodiscard]] const View& get_view() const { return view_; }
   // E3: the highest epoch in any entry.

@@ -39,6 +39,7 @@ enum class EntryKind : std::uint8_t {
   UnreplayedRequest = 25,  // UnreplayedRequest. The later entry with its id releases it (D7).
   AssignDeadlines = 26,    // Empty (X8). Needs cluster version 4.
   Split = 27,              // SplitDetail (SP3).
+  Cut = 28,                // CutDetail (CB3). Needs cluster version 4.
 };
 
 // X4: an earlier entry has begun the record's removal.
@@ -100,6 +101,21 @@ struct SplitDetail {
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.child_range, self.epoch, self.split_hashes);
+  }
+};
+
+// The entry closes the cuts from first_epoch to last_epoch: each has the shard's log before it.
+struct CutDetail {
+  Epoch first_epoch = Epoch::None;
+  Epoch last_epoch = Epoch::None;
+  HashRange hashes;          // Those that the shard owns at the entry.
+  std::int64_t time_ms = 0;  // An upper bound of the cluster time, or an estimate if imprecise.
+  bool is_time_precise = false;
+  LogIndex oldest_open_index = 0;  // Of any lock or kept result, or else of the entry.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.first_epoch, self.last_epoch, self.hashes, self.time_ms, self.is_time_precise,
+          self.oldest_open_index);
   }
 };
 
