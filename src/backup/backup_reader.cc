@@ -41,11 +41,6 @@ bool read_index(std::ifstream& stream, BackupIndex& index) {
          index.part.count <= index.shard_count && index.shard_count <= UINT16_MAX;
 }
 
-struct DiscardingSink final : RecordSink {
-  Status add_operation(const Operation& /*operation*/) override { return {}; }
-  Status finish_records() override { return {}; }
-};
-
 }  // namespace
 
 Result<BackupReader::File> BackupReader::open_file(const std::filesystem::path& path) {
@@ -187,14 +182,9 @@ Status BackupReader::read_shard(std::size_t /*job_index*/, ShardId shard,
 }
 
 Status BackupReader::verify_blocks(std::size_t job_count, const ProgressHandler& report_progress) {
-  const auto make_sink = [](std::size_t, ShardId) { return std::make_unique<DiscardingSink>(); };
-  const auto report_line = [&](std::string_view line) {
-    report_progress(fmt::format("verified {}", line));
-  };
   // open_file has read all of a legacy file.
-  return files_.front().is_legacy
-             ? Status()
-             : copy_records(*this, "", job_count, make_sink, report_line).get_status();
+  return files_.front().is_legacy ? Status()
+                                  : verify_records(*this, job_count, report_progress).get_status();
 }
 
 }  // namespace tandemkv

@@ -3,33 +3,28 @@
 #include <filesystem>
 #include <optional>
 
-#include "backup/backup_format.h"
-#include "backup/record_stream.h"
-#include "common/shard_table.h"
+#include "backup/backup_source.h"
 
 namespace tandemkv {
 
 // Some or all parts of one backup, of any format version. A file of version 1 or 2 counts as that
 // of a cluster with one shard.
-class BackupReader final : public RecordSource {
+class BackupReader final : public BackupSource {
  public:
   // Checks that the files are distinct parts of one backup, and that each was written to its end.
   // Precondition: paths is not empty.
   static Result<BackupReader> open_files(const std::vector<std::filesystem::path>& paths);
 
-  // Its counts are those of the open parts.
-  [[nodiscard]] const BackupSummary& get_summary() const { return summary_; }
-  [[nodiscard]] const ShardTable& get_shard_table() const { return shard_table_; }
-  [[nodiscard]] bool has_shard(ShardId shard) const { return find_file(shard) != nullptr; }
-  // Returns an error that names the missing parts, if there are any.
-  Status check_complete() const;
+  [[nodiscard]] const BackupSummary& get_summary() const override { return summary_; }
+  [[nodiscard]] const ShardTable& get_shard_table() const override { return shard_table_; }
+  [[nodiscard]] bool has_shard(ShardId shard) const override { return find_file(shard) != nullptr; }
+  Status check_complete() const override;
 
   [[nodiscard]] std::vector<ShardId> list_shards() const override;
   // Reads only the blocks that may have such records, and checks their checksums.
   Status read_shard(std::size_t job_index, ShardId shard, std::string_view key_prefix,
                     const OperationHandler& handle_operation) override;
-  // Reads every block.
-  Status verify_blocks(std::size_t job_count, const ProgressHandler& report_progress);
+  Status verify_blocks(std::size_t job_count, const ProgressHandler& report_progress) override;
 
  private:
   struct File {

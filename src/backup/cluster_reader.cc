@@ -69,6 +69,28 @@ Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler&
   if (!status.is_ok()) {
     return status;
   }
+  const Result<std::map<ShardId, TransactionsReply>> replies = read_transactions();
+  if (!replies.is_ok()) {
+    return replies.get_status();
+  }
+  committed_effects_ = list_committed_effects(*replies);
+  std::erase_if(shards_, [&](ShardId shard) { return !options.part.has_shard(shard); });
+  start_polling();
+  return {};
+}
+
+Result<std::map<ShardId, TransactionsReply>> ClusterReader::open_markers(
+    const std::vector<ShardId>& shards) {
+  shards_ = shards;
+  if (Status status = snapshot_.mark_shards(shards_); !status.is_ok()) {
+    return status;
+  }
+  Result<std::map<ShardId, TransactionsReply>> replies = read_transactions();
+  start_polling();
+  return replies;
+}
+
+Result<std::map<ShardId, TransactionsReply>> ClusterReader::read_transactions() {
   std::map<ShardId, TransactionsReply> replies;
   for (const ShardId shard : shards_) {
     Result<TransactionsReply> reply = snapshot_.read_transactions(shard);
@@ -77,15 +99,16 @@ Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler&
     }
     replies[shard] = std::move(*reply);
   }
-  committed_effects_ = list_committed_effects(replies);
-  std::erase_if(shards_, [&](ShardId shard) { return !options.part.has_shard(shard); });
+  return replies;
+}
+
+void ClusterReader::start_polling() {
   poll_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       snapshot_.poll_connections();
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
   });
-  return {};
 }
 
 Result<std::string> ClusterReader::read_chunk(AdminClient& client, ShardId shard,
@@ -173,6 +196,14 @@ Status ClusterReader::read_shard(std::size_t job_index, ShardId shard, std::stri
       exporter.add_effects(effects, key_prefix);
     }
   }
+  const Status status = read_cells(job_index, shard, key_prefix, [&](std::string_view pairs) {
+    return exporter.add_pairs(pairs);
+  });
+  return status.is_ok() ? exporter.finish_shard() : status;
+}
+
+Status ClusterReader::read_cells(std::size_t job_index, ShardId shard, std::string_view key_prefix,
+                                 const std::function<Status(std::string_view)>& handle_pairs) {
   for (std::string cursor;;) {
     const Result<std::string> body =
         read_chunk(*job_clients_.at(job_index), shard, key_prefix, cursor);
@@ -180,12 +211,12 @@ Status ClusterReader::read_shard(std::size_t job_index, ShardId shard, std::stri
       return body.get_status();
     }
     const auto reply = decode_trusted<CellsReply>(*body);
-    if (Status status = exporter.add_pairs(reply.pairs); !status.is_ok()) {
+    if (Status status = handle_pairs(reply.pairs); !status.is_ok()) {
       return status;
     }
     if (cursor = reply.cursor; cursor.empty()) {
       snapshot_.release_shard(shard);
-      return exporter.finish_shard();
+      return {};
     }
   }
 }

@@ -25,14 +25,21 @@ class ClusterReader final : public RecordSource {
 
   // After a success, another thread uses admin until this object is destroyed.
   Status open_cut(const CutOptions& options, const ProgressHandler& report_progress);
+  // Replaces open_cut, for read_cells. The states of shards are no cut. Returns their transactions.
+  Result<std::map<ShardId, TransactionsReply>> open_markers(const std::vector<ShardId>& shards);
   [[nodiscard]] const ClusterSnapshot& get_snapshot() const { return snapshot_; }
 
   [[nodiscard]] std::vector<ShardId> list_shards() const override { return shards_; }
   // Passes the records in key order, and then releases the shard's snapshots.
   Status read_shard(std::size_t job_index, ShardId shard, std::string_view key_prefix,
                     const OperationHandler& handle_operation) override;
+  // As read_shard, but passes the encoded StorePairs of the cells, without the effects of locks.
+  Status read_cells(std::size_t job_index, ShardId shard, std::string_view key_prefix,
+                    const std::function<Status(std::string_view)>& handle_pairs);
 
  private:
+  Result<std::map<ShardId, TransactionsReply>> read_transactions();
+  void start_polling();
   // D5: returns the CellsReply on which enough replicas agree.
   Result<std::string> read_chunk(AdminClient& client, ShardId shard, std::string_view key_prefix,
                                  std::string_view cursor);

@@ -116,10 +116,14 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool
     }
   }
   nlohmann::json arguments = {{"is_planned", is_cut && !is_paused}, {"is_paused", is_paused}};
-  if (shards.size() == 1) {
-    arguments["shard"] = shards.front();
+  if (is_cut || shards == ShardTable(admin_.get_config().shard_count).list_data_shards()) {
+    append_markers(leaders, arguments);
+  } else {
+    for (const ShardId shard : shards) {
+      arguments["shard"] = shard;
+      append_markers(leaders, arguments);
+    }
   }
-  append_markers(leaders, arguments);
   for (const ShardId shard : shards) {
     if (!shards_.contains(shard)) {
       return make_node_error(fmt::format("shard {} has no leader{}", shard,

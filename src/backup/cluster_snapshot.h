@@ -44,7 +44,7 @@ class ClusterSnapshot {
   ClusterSnapshot(const ClusterSnapshot&) = delete;
   ~ClusterSnapshot();
 
-  // Marks one shard, or all data shards, each independently of the others.
+  // Marks each of shards independently of the others.
   Status mark_shards(const std::vector<ShardId>& shards);
   // Marks all data shards, so that their states are one cut of the causal order.
   Status take_cut();

@@ -62,4 +62,16 @@ Result<std::uint64_t> copy_records(RecordSource& source, std::string_view key_pr
   return record_count.load();
 }
 
+Result<std::uint64_t> verify_records(RecordSource& source, std::size_t job_count,
+                                     const ProgressHandler& report_progress) {
+  struct DiscardingSink final : RecordSink {
+    Status add_operation(const Operation& /*operation*/) override { return {}; }
+    Status finish_records() override { return {}; }
+  };
+  return copy_records(
+      source, "", job_count,
+      [](std::size_t, ShardId) { return std::make_unique<DiscardingSink>(); },
+      [&](std::string_view line) { report_progress(fmt::format("verified {}", line)); });
+}
+
 }  // namespace tandemkv

@@ -51,5 +51,8 @@ using SinkFactory = std::function<std::unique_ptr<RecordSink>(std::size_t job_in
 Result<std::uint64_t> copy_records(RecordSource& source, std::string_view key_prefix,
                                    std::size_t job_count, const SinkFactory& make_sink,
                                    const ProgressHandler& report_progress);
+// As copy_records, but discards the records.
+Result<std::uint64_t> verify_records(RecordSource& source, std::size_t job_count,
+                                     const ProgressHandler& report_progress);
 
 }  // namespace tandemkv

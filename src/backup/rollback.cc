@@ -56,7 +56,7 @@ Status check_selection(const KeySelection& selection) {
   return {};
 }
 
-Status Rollback::select_records(BackupReader& backup, const KeySelection& selection) {
+Status Rollback::select_records(BackupSource& backup, const KeySelection& selection) {
   selection_ = selection;
   for (const auto* names : {&selection.keys, &selection.key_prefixes}) {
     for (const std::string& name : *names) {
@@ -79,7 +79,7 @@ void Rollback::add_operation(const Operation& operation) {
   }
 }
 
-Status Rollback::select_keys(BackupReader& backup, const std::string& key_prefix,
+Status Rollback::select_keys(BackupSource& backup, const std::string& key_prefix,
                              bool is_whole_key) {
   bool has_match = false;
   const auto select_operation = [&](const Operation& operation) {

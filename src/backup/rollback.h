@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "backup/backup_reader.h"
+#include "backup/backup_source.h"
 #include "backup/selection_lease.h"
 #include "backup/selection_transaction.h"
 #include "tandemkv/client.h"
@@ -26,7 +26,7 @@ class Rollback {
 
   // Reads only. Fails if it finds no record, or none for one of selection.keys.
   // Precondition: check_selection has succeeded.
-  Status select_records(BackupReader& backup, const KeySelection& selection);
+  Status select_records(BackupSource& backup, const KeySelection& selection);
   // Passes a line for each record that differs, and one for each of its differences. Returns the
   // number of such records.
   Result<std::size_t> describe_changes(const LinePrinter& print_line);
@@ -42,7 +42,7 @@ class Rollback {
   // Returns those of records_ that the cluster lacks. has_loaded: an earlier result was written.
   Result<RecordWrites> find_writes(bool has_loaded, const LinePrinter& print_line);
   void add_deletions(const std::set<std::string>& keys, const LinePrinter& print_line);
-  Status select_keys(BackupReader& backup, const std::string& key_prefix, bool is_whole_key);
+  Status select_keys(BackupSource& backup, const std::string& key_prefix, bool is_whole_key);
   void add_operation(const Operation& operation);
 
   Client& client_;

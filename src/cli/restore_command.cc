@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "backup/backup_reader.h"
 #include "backup/expired_records.h"
 #include "backup/record_loader.h"
 #include "backup/rollback.h"
@@ -63,7 +64,7 @@ Status check_source(const std::string& name, const ClusterMap& map, const Backup
 }
 
 // Other processes may already be restoring the other parts.
-Status check_cluster_empty(Client& client, const BackupReader& backup) {
+Status check_cluster_empty(Client& client, const BackupSource& backup) {
   std::string found_key;
   Session session = client.open_session();
   const bool is_partial = !backup.check_complete().is_ok();
@@ -126,7 +127,7 @@ Status restore_strong_only_fields(AdminClient& admin, const BackupSummary& summa
 
 // A repeat must neither report the success of effects that the restore replaces, nor apply those
 // again that it keeps. Loading then restores the outcomes that are in the backup.
-Status invalidate_outcomes(Client& client, const BackupReader& backup) {
+Status invalidate_outcomes(Client& client, const BackupSource& backup) {
   RecordLoader loader(client);
   Session session = client.open_session();
   Status status;
@@ -163,7 +164,7 @@ Status fence_selection(Client& client, const RestoreOptions& options) {
              : fence_ended_commands(client, {""});
 }
 
-Status restore_selection(Client& client, BackupReader& backup, const RestoreOptions& options) {
+Status restore_selection(Client& client, BackupSource& backup, const RestoreOptions& options) {
   Rollback rollback(client);
   if (Status status = rollback.select_records(backup, options.selection); !status.is_ok()) {
     return status;
@@ -190,7 +191,7 @@ Status restore_selection(Client& client, BackupReader& backup, const RestoreOpti
   return {};
 }
 
-Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
+Status load_backup(const ConnectionOptions& connection, BackupSource& backup,
                    const RestoreOptions& options) {
   std::vector<Client> clients;
   while (clients.size() < std::min<std::size_t>(options.job_count,
@@ -226,7 +227,7 @@ Status load_backup(const ConnectionOptions& connection, BackupReader& backup,
 }
 
 Status restore_all_records(AdminClient& admin, Client& client, const ConnectionOptions& connection,
-                           BackupReader& backup, const RestoreOptions& options) {
+                           BackupSource& backup, const RestoreOptions& options) {
   const Status completeness = backup.check_complete();
   if (!completeness.is_ok() && !options.is_partial) {
     return make_error(completeness.code, "{}; add --partial if other commands restore the rest",
