@@ -1,2 +1,3 @@
 tandemkv_add_library(archive RECURSIVE DEPENDS
-  tandemkv_runtime OpenSSL::Crypto PkgConfig::curl PkgConfig::expat PkgConfig::zstd)
+  tandemkv_backup tandemkv_runtime tandemkv_worker
+  OpenSSL::Crypto PkgConfig::curl PkgConfig::expat PkgConfig::zstd)

@@ -55,6 +55,17 @@ std::optional<std::uint64_t> find_agreed_hash(const std::map<NodeId, Answer>& an
 
 }  // namespace
 
+Status check_replica_count(const AdminClient& admin, const ClusterMap& map) {
+  if (const std::size_t replica_count = map.placement.at(0).size();
+      admin.get_config().replica_count == 1 && replica_count > 1) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "the configuration has replica_count = 1, but the cluster has {} replicas per shard",
+        replica_count);
+  }
+  return {};
+}
+
 Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler& report_progress) {
   shards_ = ShardTable(admin_.get_config().shard_count).list_data_shards();
   const bool is_shared = options.part.count > 1;

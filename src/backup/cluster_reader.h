@@ -15,6 +15,9 @@ struct CutOptions {
   std::string name;
 };
 
+// Fails if a ClusterReader of admin would compare no replica with a second one.
+Status check_replica_count(const AdminClient& admin, const ClusterMap& map);
+
 // The records of a running cluster at one cut of the causal order, with every transaction whole or
 // absent.
 class ClusterReader final : public RecordSource {

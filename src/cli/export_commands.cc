@@ -1,12 +1,12 @@
 #include <mutex>
 
-#include "backup/backup_reader.h"
 #include "backup/output_file.h"
 #include "backup/record_formatter.h"
 #include "backup/record_loader.h"
 #include "backup/record_parser.h"
 #include "backup/text_lines.h"
 #include "backup/tool_requests.h"
+#include "cli/archive_options.h"
 #include "cli/transfer_support.h"
 #include "common/keys.h"
 #include "wire/key_deadline.h"
@@ -20,7 +20,10 @@ struct ExportOptions : TransferOptions {
   std::filesystem::path path = standard_stream_path;
   std::vector<std::filesystem::path> backup_paths;
   std::string key_prefix;
+  ArchiveReadOptions archive;
   bool is_dry_run = false;
+
+  [[nodiscard]] bool reads_cluster() const { return backup_paths.empty() && archive.url.empty(); }
 };
 
 // Omits the records that had expired at time_ms. Without is_time_precise, a later deadline may have
@@ -34,7 +37,7 @@ Status export_records(RecordSource& source, std::int64_t time_ms, bool is_time_p
         !is_scanned_key(record.key, options.key_prefix)) {
       return Status();
     }
-    if (record.deadline_ms && !is_time_precise && !options.backup_paths.empty()) {
+    if (record.deadline_ms && !is_time_precise && !options.reads_cluster()) {
       return make_error(ErrorCode::InvalidArgument,
                         "the backup cannot tell whether key {} had expired, since the nodes did "
                         "not know the time; restore it, and export from that cluster",
@@ -67,14 +70,14 @@ Status export_records(RecordSource& source, std::int64_t time_ms, bool is_time_p
 }
 
 Status run_export(const ExportOptions& options) {
-  if (options.backup_paths.empty() && options.connection.config_path.empty()) {
-    return {ErrorCode::InvalidArgument, "export needs --config or --backup"};
+  if (options.reads_cluster() && options.connection.config_path.empty()) {
+    return {ErrorCode::InvalidArgument, "export needs --config, --backup or --archive"};
   }
   OutputFile output(options.path);
   if (Status status = output.create_file(); !status.is_ok()) {
     return status;
   }
-  if (options.backup_paths.empty()) {
+  if (options.reads_cluster()) {
     return run_admin_action(options.connection, [&](AdminClient& admin, const auto&) {
       const Result<ClusterCut> cut = open_cluster_cut(admin, options);
       return cut.is_ok() ? export_records(
@@ -83,13 +86,21 @@ Status run_export(const ExportOptions& options) {
                          : cut.get_status();
     });
   }
-  Result<BackupReader> backup = BackupReader::open_files(options.backup_paths);
-  if (Status status = backup.is_ok() ? backup->check_complete() : backup.get_status();
-      !status.is_ok()) {
-    return status;
+  const Result<std::unique_ptr<BackupSource>> source =
+      options.backup_paths.empty() ? open_archive_source(options.archive, options.job_count)
+                                   : open_backup_source(options.backup_paths);
+  if (!source.is_ok()) {
+    return source.get_status();
   }
-  return export_records(*backup, static_cast<std::int64_t>(backup->get_summary().creation_time_ms),
-                        !backup->get_summary().is_time_imprecise, options, output);
+  BackupSource& backup = **source;
+  Status status = options.archive.part.count > 1 ? Status() : backup.check_complete();
+  status =
+      status.is_ok() ? backup.prepare_reads({}, {options.key_prefix}, ProgressPrinter()) : status;
+  const BackupSummary& summary = backup.get_summary();
+  return status.is_ok()
+             ? export_records(backup, static_cast<std::int64_t>(summary.creation_time_ms),
+                              !summary.is_time_imprecise, options, output)
+             : status;
 }
 
 // Returns the number of selected records. loader may be null.
@@ -165,8 +176,8 @@ Status run_import(const ExportOptions& options) {
 
 void add_export_commands(CLI::App& program) {
   auto options = std::make_shared<ExportOptions>();
-  CLI::App& exporter =
-      *program.add_subcommand("export", "Write the records of a cluster or a backup as JSON Lines");
+  CLI::App& exporter = *program.add_subcommand(
+      "export", "Write the records of a cluster, backup or archive as JSON Lines");
   CLI::App& importer =
       *program.add_subcommand("import", "Create or replace records from JSON Lines");
   for (CLI::App* command : {&exporter, &importer}) {
@@ -179,7 +190,8 @@ void add_export_commands(CLI::App& program) {
       .add_option("--backup", options->backup_paths,
                   "Read this backup, not the cluster. Repeat it for each part")
       ->type_name("FILE")
-      ->allow_extra_args(false);
+      ->allow_extra_args(false)
+      ->excludes(add_archive_source_options(exporter, options->archive));
   add_jobs_option(exporter, *options);
   set_action(exporter, [options] { return run_export(*options); });
 

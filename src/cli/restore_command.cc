@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <ctime>
 
-#include "backup/backup_reader.h"
 #include "backup/expired_records.h"
 #include "backup/record_loader.h"
 #include "backup/rollback.h"
 #include "backup/tool_requests.h"
+#include "cli/archive_options.h"
 #include "cli/transfer_support.h"
 #include "cluster/admin/map_client.h"
 #include "cluster/admin/settings_client.h"
@@ -21,6 +21,7 @@ namespace {
 
 struct RestoreOptions : TransferOptions {
   std::vector<std::filesystem::path> paths;
+  ArchiveReadOptions archive;
   bool can_overwrite = false;
   bool is_partial = false;
   bool is_dry_run = false;
@@ -166,7 +167,10 @@ Status fence_selection(Client& client, const RestoreOptions& options) {
 
 Status restore_selection(Client& client, BackupSource& backup, const RestoreOptions& options) {
   Rollback rollback(client);
-  if (Status status = rollback.select_records(backup, options.selection); !status.is_ok()) {
+  const KeySelection& selection = options.selection;
+  Status status = backup.prepare_reads(selection.keys, selection.key_prefixes, ProgressPrinter());
+  if (status = status.is_ok() ? rollback.select_records(backup, selection) : status;
+      !status.is_ok()) {
     return status;
   }
   const auto print_line = [](std::string_view line) { fmt::print("{}\n", line); };
@@ -229,11 +233,12 @@ Status load_backup(const ConnectionOptions& connection, BackupSource& backup,
 Status restore_all_records(AdminClient& admin, Client& client, const ConnectionOptions& connection,
                            BackupSource& backup, const RestoreOptions& options) {
   const Status completeness = backup.check_complete();
-  if (!completeness.is_ok() && !options.is_partial) {
+  if (!completeness.is_ok() && !options.is_partial && options.archive.part.count == 1) {
     return make_error(completeness.code, "{}; add --partial if other commands restore the rest",
                       completeness.message);
   }
   Status status = options.can_overwrite ? Status() : check_cluster_empty(client, backup);
+  status = status.is_ok() ? backup.prepare_reads({}, {""}, ProgressPrinter()) : status;
   status = status.is_ok() ? backup.verify_blocks(options.job_count, ProgressPrinter()) : status;
   if (!options.is_dry_run) {
     status = status.is_ok() ? restore_strong_only_fields(admin, backup.get_summary()) : status;
@@ -253,13 +258,19 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
   if (Status status = check_selection(options.selection); !status.is_ok()) {
     return status;
   }
-  Result<BackupReader> backup = BackupReader::open_files(options.paths);
-  if (!backup.is_ok()) {
-    return backup.get_status();
+  if (options.paths.empty() && options.archive.url.empty()) {
+    return {ErrorCode::InvalidArgument, "restore needs a FILE or --archive"};
   }
+  const Result<std::unique_ptr<BackupSource>> source =
+      options.paths.empty() ? open_archive_source(options.archive, options.job_count)
+                            : open_backup_source(options.paths);
+  if (!source.is_ok()) {
+    return source.get_status();
+  }
+  BackupSource& backup = **source;
   const Result<ClusterMap> map = MapClient(admin).fetch_map();
   if (Status status =
-          map.is_ok() ? check_source(admin.get_config().name, *map, backup->get_summary(), options)
+          map.is_ok() ? check_source(admin.get_config().name, *map, backup.get_summary(), options)
                       : map.get_status();
       !status.is_ok()) {
     return status;
@@ -272,19 +283,20 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
       !status.is_ok()) {
     return status;
   }
-  return options.has_selection()
-             ? restore_selection(*client, *backup, options)
-             : restore_all_records(admin, *client, connection, *backup, options);
+  return options.has_selection() ? restore_selection(*client, backup, options)
+                                 : restore_all_records(admin, *client, connection, backup, options);
 }
 
 void add_restore_command(CLI::App& program) {
   auto options = std::make_shared<RestoreOptions>();
-  CLI::App& restore = add_admin_command(
-      program, "restore", "Load a backup into an empty cluster, or roll some keys back to it",
-      [options](AdminClient& admin, const auto& connection) {
-        return run_restore(admin, connection, *options);
-      });
-  restore.add_option("FILE", options->paths, "Backup file, or all of its parts")->required();
+  CLI::App& restore =
+      add_admin_command(program, "restore",
+                        "Load a backup or an archive into an empty cluster, or roll some keys back",
+                        [options](AdminClient& admin, const auto& connection) {
+                          return run_restore(admin, connection, *options);
+                        });
+  restore.add_option("FILE", options->paths, "Backup file, or all of its parts")
+      ->excludes(add_archive_source_options(restore, options->archive));
   restore.add_flag("--overwrite", options->can_overwrite,
                    "Permit a cluster with data, and replace the records that are in the backup");
   restore.add_flag("--partial", options->is_partial,
@@ -297,6 +309,7 @@ void add_restore_command(CLI::App& program) {
                   "Roll back only the keys with this prefix, and delete newer ones; repeatable")
       ->allow_extra_args(false)
       ->check(make_nonempty_validator());
+  restore.get_option("--part")->excludes("--key", "--prefix");
   restore.add_flag("--dry-run", options->is_dry_run, "Only print what would change");
   restore.add_option("--source-cluster", options->source_cluster,
                      "Id or name of the backup's cluster, to replace records of another cluster");

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "backup/backup_reader.h"
 #include "cluster/admin/map_client.h"
 #include "common/cluster_id.h"
 #include "common/config_file.h"
@@ -42,16 +43,9 @@ Result<ClusterCut> open_cluster_cut(AdminClient& admin, const TransferOptions& o
                                     BackupPart part, const std::string& name) {
   // This also makes admin reach the nodes that are not in the configuration.
   Result<ClusterMap> map = MapClient(admin).fetch_map();
-  if (!map.is_ok()) {
-    return map.get_status();
-  }
-  // The reader would not compare any replica with a second one.
-  if (const std::size_t replica_count = map->placement.at(0).size();
-      admin.get_config().replica_count == 1 && replica_count > 1) {
-    return make_error(
-        ErrorCode::InvalidArgument,
-        "the configuration has replica_count = 1, but the cluster has {} replicas per shard",
-        replica_count);
+  if (Status status = map.is_ok() ? check_replica_count(admin, *map) : map.get_status();
+      !status.is_ok()) {
+    return status;
   }
   std::vector<std::unique_ptr<AdminClient>> job_clients;
   while (job_clients.size() < options.job_count) {
@@ -62,6 +56,15 @@ Result<ClusterCut> open_cluster_cut(AdminClient& admin, const TransferOptions& o
     return status;
   }
   return ClusterCut{std::move(*map), std::move(reader)};
+}
+
+Result<std::unique_ptr<BackupSource>> open_backup_source(
+    const std::vector<std::filesystem::path>& paths) {
+  Result<BackupReader> backup = BackupReader::open_files(paths);
+  if (!backup.is_ok()) {
+    return backup.get_status();
+  }
+  return {std::make_unique<BackupReader>(std::move(*backup))};
 }
 
 std::string format_name_and_id(const std::string& name, ClusterId id) {

@@ -2,6 +2,7 @@
 
 // What the commands that copy or delete many records share.
 
+#include "backup/backup_source.h"
 #include "backup/cluster_reader.h"
 #include "cli/admin_support.h"
 #include "tandemkv/client.h"
@@ -28,6 +29,10 @@ struct ClusterCut {
 // admin must outlive the result.
 Result<ClusterCut> open_cluster_cut(AdminClient& admin, const TransferOptions& options,
                                     BackupPart part = {}, const std::string& name = {});
+
+// Precondition: paths is not empty.
+Result<std::unique_ptr<BackupSource>> open_backup_source(
+    const std::vector<std::filesystem::path>& paths);
 
 std::string format_name_and_id(const std::string& name, ClusterId id);
 // Returns "N records of cluster C as of T".

@@ -10,31 +10,32 @@ namespace {
 
 using testing::HasSubstr;
 
-// The parameter is reads_whole_object.
-class ArchiveObjectTest : public testing::TestWithParam<bool> {
+class ArchiveObjectTest : public testing::Test {
  protected:
   static constexpr ClusterId cluster_id{7};
 
   void SetUp() override {
-    ArchiveObjectWriter writer;
+    std::string blocks;
     BasePieceIndex index;
     for (const std::string& contents : expected_blocks_) {
-      index.items.push_back({"key", writer.add_block(contents)});
+      index.items.push_back({"key", append_block(blocks, contents)});
     }
-    ASSERT_TRUE(*writer.create_object(store_, "piece", cluster_id, index));
-    bytes_ = **store_.read_object("piece");
+    bytes_ = encode_object("piece", cluster_id, encode_to_string(index), blocks);
+    ASSERT_TRUE(*store_.create_object("piece", bytes_));
   }
 
   Result<std::vector<std::string>> read_blocks(const std::string& name = "piece",
                                                ClusterId expected_cluster_id = cluster_id) {
-    ArchiveObjectReader reader(store_, name, expected_cluster_id, GetParam());
-    const Result<std::optional<BasePieceIndex>> index = reader.read_index<BasePieceIndex>();
+    const auto index = read_encoded_index(store_, name, expected_cluster_id);
     if (!index.is_ok()) {
       return index.get_status();
     }
     std::vector<std::string> blocks;
-    for (const BasePieceIndex::Item& item : index->value().items) {
-      const Result<std::string> block = reader.read_block(item.pairs);
+    for (const PairBlock& item : decode_trusted<BasePieceIndex>(index->value().bytes).items) {
+      const Result<BlockRange> range =
+          index->value().blocks.read_blocks(store_, item.pairs.offset, item.pairs.get_end());
+      const Result<std::string> block =
+          range.is_ok() ? range->decode_block(item.pairs) : range.get_status();
       if (!block.is_ok()) {
         return block.get_status();
       }
@@ -54,16 +55,13 @@ class ArchiveObjectTest : public testing::TestWithParam<bool> {
   std::string bytes_;
 };
 
-INSTANTIATE_TEST_SUITE_P(WholeOrRanges, ArchiveObjectTest, testing::Bool());
-
-TEST_P(ArchiveObjectTest, ReturnsCompressedBlocksUnchanged) {
+TEST_F(ArchiveObjectTest, ReturnsCompressedBlocksUnchanged) {
   EXPECT_EQ(*read_blocks(), expected_blocks_);
   EXPECT_LT(bytes_.size(), 1000);
-  EXPECT_FALSE(
-      *ArchiveObjectReader(store_, "absent", cluster_id, GetParam()).read_index<BasePieceIndex>());
+  EXPECT_FALSE(*read_encoded_index(store_, "absent", cluster_id));
 }
 
-TEST_P(ArchiveObjectTest, NamesTheObjectAfterEachChangedBitAndEachTruncation) {
+TEST_F(ArchiveObjectTest, NamesTheObjectAfterEachChangedBitAndEachTruncation) {
   for (std::size_t offset = 0; offset < bytes_.size(); ++offset) {
     EXPECT_THAT(get_error_after_replacement(bytes_.substr(0, offset)), HasSubstr("object piece"));
     for (int bit = 0; bit < 8; ++bit) {
@@ -74,7 +72,7 @@ TEST_P(ArchiveObjectTest, NamesTheObjectAfterEachChangedBitAndEachTruncation) {
   }
 }
 
-TEST_P(ArchiveObjectTest, RefusesAnObjectOfAnotherNameOrCluster) {
+TEST_F(ArchiveObjectTest, RefusesAnObjectOfAnotherNameOrCluster) {
   ASSERT_TRUE(*store_.create_object("copy", bytes_));
 
   EXPECT_THAT(read_blocks("copy").get_status().message, HasSubstr("another name or cluster"));
@@ -85,7 +83,8 @@ TEST_P(ArchiveObjectTest, RefusesAnObjectOfAnotherNameOrCluster) {
 TEST(ArchiveFormatTest, AcceptsOnlyAManifestThatCoversEveryHashOnce) {
   constexpr std::uint64_t hash_count = std::uint64_t{1} << 32;
   const auto make_shard = [](std::uint64_t begin, std::uint64_t end) {
-    return ManifestIndex::Shard{.cut = {10, Epoch{4}, Epoch{6}, {begin, end}}, .base_index = 9};
+    const HashRange hashes{static_cast<KeyHash>(begin), static_cast<KeyHash>(end - 1)};
+    return ManifestIndex::Shard{.cut = {10, {Epoch{4}, Epoch{6}, hashes}}, .base = {{.index = 9}}};
   };
   const auto get_error = [](std::vector<ManifestIndex::Shard> shards, Epoch epoch = Epoch{5}) {
     return check_manifest({epoch, std::move(shards)}).message;
@@ -102,16 +101,23 @@ TEST(ArchiveFormatTest, AcceptsOnlyAManifestThatCoversEveryHashOnce) {
   }
   for (const LogIndex base_index : {0, 10}) {
     ManifestIndex::Shard shard = make_shard(0, hash_count);
-    shard.base_index = base_index;
+    shard.base.id.index = base_index;
     EXPECT_THAT(get_error({shard}), HasSubstr("has no base"));
   }
 }
 
 TEST(ArchiveFormatTest, NamesObjectsInTheOrderOfTheirNumbers) {
-  EXPECT_EQ(make_manifest_name(4095), "manifests/0000000000000/0000000000000fff");
-  EXPECT_EQ(make_segment_name({2, 16, 4096}), "segments/2-of-16/0000000000001/0000000000001000");
-  EXPECT_EQ(make_base_name(ShardId{399}, 255), "bases/399/00000000000000ff");
-  EXPECT_EQ(make_base_piece_name(ShardId{399}, 255, 10), "cells/399/00000000000000ff/0000000a");
+  EXPECT_EQ(make_numbered_name(manifest_directory, 4095),
+            "manifests/0000000000000/0000000000000fff");
+  EXPECT_EQ(make_segment_name({{{3, 16}, 2}, 4096}),
+            "segments/3-2-of-16/0000000000001/0000000000001000");
+  const BaseId base{ShardId{399}, 255, 17};
+  EXPECT_EQ(make_base_name(base), "bases/399/00000000000000ff-0000000000000011/index");
+  EXPECT_EQ(make_base_piece_name(base, 10), "bases/399/00000000000000ff-0000000000000011/0000000a");
+  EXPECT_EQ(parse_name_number("00000000000000ff-0000000000000011"), 255);
+  EXPECT_EQ(parse_name_number("00000000000000ff.copy"), std::nullopt);
+  EXPECT_EQ(parse_stream_directory("3-2-of-16"), (SegmentStream{{3, 16}, 2}));
+  EXPECT_EQ(parse_stream_directory("3-2-of-16-copy"), std::nullopt);
 }
 
 }  // namespace

@@ -58,6 +58,7 @@ class ObjectStoreTest : public testing::TestWithParam<std::string> {
   void SetUp() override {
     if (is_s3()) {
       if (run_program({"which", "minio"}).exit_status != 0) {
+        ASSERT_EQ(std::getenv("TANDEMKV_REQUIRES_MINIO"), nullptr) << "minio is not in PATH";
         GTEST_SKIP() << "the program minio is not in PATH";
       }
       server_.emplace(directory_.get_path());

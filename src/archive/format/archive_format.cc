@@ -1,35 +1,62 @@
 #include "archive/format/archive_format.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <charconv>
+
 #include "common/check.h"
 
 namespace tandemkv {
 namespace {
 
-std::string format_sequence_path(std::uint64_t number) {
-  constexpr std::uint64_t directory_capacity = 4096;
-  return fmt::format("{:013x}/{:016x}", number / directory_capacity, number);
+constexpr std::size_t number_digit_count = 16;
+
+std::int64_t get_cut_time_ms(const ManifestIndex::Shard& item) { return item.cut.detail.time_ms; }
+
+std::string make_base_directory(BaseId id) {
+  return fmt::format("{}/{}/{:016x}-{:016x}", base_directory, id.shard, id.index, id.nonce);
 }
 
 }  // namespace
+
+const SegmentChunk* SegmentIndex::find_chunk(ShardId shard) const {
+  const auto chunk = std::ranges::lower_bound(chunks, shard, {}, &SegmentChunk::shard);
+  return chunk != chunks.end() && chunk->shard == shard ? &*chunk : nullptr;
+}
+
+std::int64_t ManifestIndex::get_earliest_time_ms() const {
+  return get_cut_time_ms(*std::ranges::min_element(shards, {}, get_cut_time_ms));
+}
+
+std::int64_t ManifestIndex::get_latest_time_ms() const {
+  return get_cut_time_ms(*std::ranges::max_element(shards, {}, get_cut_time_ms));
+}
+
+bool ManifestIndex::is_time_precise() const {
+  return std::ranges::all_of(shards,
+                             [](const Shard& item) { return item.cut.detail.is_time_precise; });
+}
 
 Status check_manifest(const ManifestIndex& manifest) {
   constexpr std::uint64_t hash_count = std::uint64_t{1} << 32;
   std::uint64_t next_hash = 0;
   for (const ManifestIndex::Shard& item : manifest.shards) {
-    const ArchivedCut& cut = item.cut;
+    const CutDetail& cut = item.cut.detail;
     if (manifest.epoch < cut.first_epoch || manifest.epoch > cut.last_epoch) {
       return make_error(ErrorCode::IoError, "the entry of shard {} does not close cut {}",
                         item.shard, manifest.epoch);
     }
-    if (item.base_index == 0 || item.base_index >= cut.index) {
+    if (!item.base.is_set() || item.base.id.index >= item.cut.index) {
       return make_error(ErrorCode::IoError, "shard {} has no base before cut {}", item.shard,
                         manifest.epoch);
     }
-    if (cut.hashes.begin != next_hash || cut.hashes.end <= next_hash) {
+    if (cut.hashes.first != next_hash || cut.hashes.last < next_hash) {
       return make_error(ErrorCode::IoError, "in cut {}, shard {} does not continue at hash {}",
                         manifest.epoch, item.shard, next_hash);
     }
-    next_hash = cut.hashes.end;
+    next_hash = std::uint64_t{cut.hashes.last} + 1;
   }
   return next_hash == hash_count
              ? Status()
@@ -37,21 +64,44 @@ Status check_manifest(const ManifestIndex& manifest) {
                           manifest.epoch, next_hash, hash_count);
 }
 
+std::string make_numbered_name(std::string_view directory, std::uint64_t number) {
+  constexpr std::uint64_t directory_capacity = 4096;
+  return fmt::format("{}/{:013x}/{:016x}", directory, number / directory_capacity, number);
+}
+
+std::optional<std::uint64_t> parse_name_number(std::string_view component) {
+  std::uint64_t number = 0;
+  component = component.substr(0, component.find('-'));
+  const char* const end = component.data() + component.size();
+  return component.size() == number_digit_count &&
+                 std::from_chars(component.data(), end, number, 16).ptr == end
+             ? std::optional(number)
+             : std::nullopt;
+}
+
+std::string make_stream_directory(SegmentStream stream) {
+  return fmt::format("{}/{}-{}-of-{}", segment_directory, stream.partitioning.generation,
+                     stream.part_number, stream.partitioning.part_count);
+}
+
+std::optional<SegmentStream> parse_stream_directory(std::string_view component) {
+  const std::vector<std::string> words = absl::StrSplit(std::string(component), '-');
+  SegmentStream stream;
+  return words.size() == 4 && absl::SimpleAtoi(words[0], &stream.partitioning.generation) &&
+                 absl::SimpleAtoi(words[1], &stream.part_number) && words[2] == "of" &&
+                 absl::SimpleAtoi(words[3], &stream.partitioning.part_count)
+             ? std::optional(stream)
+             : std::nullopt;
+}
+
 std::string make_segment_name(SegmentId id) {
-  return fmt::format("segments/{}-of-{}/{}", id.part_number, id.part_count,
-                     format_sequence_path(id.sequence));
+  return make_numbered_name(make_stream_directory(id.stream), id.sequence);
 }
 
-std::string make_manifest_name(std::uint64_t number) {
-  return "manifests/" + format_sequence_path(number);
-}
+std::string make_base_name(BaseId id) { return make_base_directory(id) + "/index"; }
 
-std::string make_base_name(ShardId shard, LogIndex index) {
-  return fmt::format("bases/{}/{:016x}", shard, index);
-}
-
-std::string make_base_piece_name(ShardId shard, LogIndex index, std::size_t piece_number) {
-  return fmt::format("cells/{}/{:016x}/{:08x}", shard, index, piece_number);
+std::string make_base_piece_name(BaseId id, std::size_t piece_number) {
+  return fmt::format("{}/{:08x}", make_base_directory(id), piece_number);
 }
 
 }  // namespace tandemkv

@@ -21,70 +21,49 @@ struct ObjectBlock {
   std::uint64_t byte_count = 0;
   std::uint64_t checksum = 0;
 
+  [[nodiscard]] std::uint64_t get_end() const { return offset + byte_count; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.offset, self.byte_count, self.checksum);
   }
 };
 
-class ArchiveObjectWriter {
- public:
-  // Precondition: contents has at most max_object_bytes.
-  ObjectBlock add_block(std::string_view contents);
-  [[nodiscard]] std::size_t get_block_bytes() const { return blocks_.size(); }
+// Appends the frame of contents to blocks. Precondition: contents has at most max_object_bytes.
+ObjectBlock append_block(std::string& blocks, std::string_view contents);
 
-  // As ObjectStore::create_object. The checksum of index also covers name and cluster_id, so an
-  // object that was copied to another name or archive is invalid.
-  Result<bool> create_object(ObjectStore& store, std::string_view name, ClusterId cluster_id,
-                             const auto& index) const {
-    return store.create_object(name, encode_object(name, cluster_id, encode_to_string(index)));
-  }
+// The checksum of encoded_index also covers name and cluster_id, so an object that was copied to
+// another name or archive is invalid.
+std::string encode_object(std::string_view name, ClusterId cluster_id,
+                          std::string_view encoded_index, std::string_view blocks);
 
- private:
-  [[nodiscard]] std::string encode_object(std::string_view name, ClusterId cluster_id,
-                                          std::string_view index) const;
+// Some of an object's blocks, in memory.
+struct BlockRange {
+  std::string name;  // Of the object, for errors.
+  std::uint64_t offset = 0;
+  std::string bytes;
 
-  std::string blocks_;
+  // Fails unless the block matches its checksum. Precondition: it is within the range.
+  [[nodiscard]] Result<std::string> decode_block(const ObjectBlock& block) const;
 };
 
-// Returns only bytes that match their checksums. Every error names the object.
-class ArchiveObjectReader {
- public:
-  // With reads_whole_object, one request serves the index and all blocks.
-  ArchiveObjectReader(ObjectStore& store, std::string name, ClusterId cluster_id,
-                      bool reads_whole_object)
-      : store_(store),
-        name_(std::move(name)),
-        cluster_id_(cluster_id),
-        reads_whole_object_(reads_whole_object) {}
+// Where the blocks of an object are.
+struct BlockLocation {
+  std::string name;
+  std::uint64_t offset = 0;  // The end of the index.
 
-  // Returns nothing if the object is absent. Index must not have views.
-  template <typename Index>
-  Result<std::optional<Index>> read_index() {
-    const Result<std::optional<std::string>> bytes = read_index_bytes();
-    if (!bytes.is_ok()) {
-      return bytes.get_status();
-    }
-    std::optional<Index> index;
-    if (*bytes && !decode_fields(**bytes, index.emplace())) {
-      return make_damage_error("its index is malformed");
-    }
-    return index;
-  }
-  // Precondition: block is of the index that read_index has returned.
-  Result<std::string> read_block(const ObjectBlock& block);
-
- private:
-  Result<std::optional<std::string>> read_index_bytes();
-  // It is an error if the object has been deleted meanwhile.
-  Result<std::string> read_range(ObjectRange range);
-  [[nodiscard]] Status make_damage_error(std::string_view cause) const;
-
-  ObjectStore& store_;
-  const std::string name_;
-  const ClusterId cluster_id_;
-  const bool reads_whole_object_;
-  std::string first_bytes_;  // The header, or the whole object.
-  std::uint64_t block_offset_ = 0;
+  // Reads from the offset of one block to the end of another, in one request.
+  Result<BlockRange> read_blocks(ObjectStore& store, std::uint64_t begin, std::uint64_t end) const;
 };
+
+struct EncodedIndex {
+  std::string bytes;
+  BlockLocation blocks;
+};
+
+// Returns nothing if the object is absent, and else only bytes that match their checksum.
+Result<std::optional<EncodedIndex>> read_encoded_index(ObjectStore& store, const std::string& name,
+                                                       ClusterId cluster_id);
+
+Status make_damage_error(std::string_view name, std::string_view cause);
+Status make_absence_error(std::string_view name);
 
 }  // namespace tandemkv

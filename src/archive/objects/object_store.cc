@@ -81,8 +81,8 @@ Status ObjectStore::delete_object(std::string_view name) {
 }
 
 Status ObjectStore::check_exclusive_creation() {
-  const std::string name =
-      fmt::format("{}/probe-{:016x}", incomplete_object_directory, make_random_seed());
+  const std::string name = fmt::format("{}/{}{:016x}", incomplete_object_directory,
+                                       probe_name_prefix, make_random_seed());
   Result<bool> is_created = create_object(name, "first");
   if (is_created.is_ok()) {
     is_created = create_object(name, "second");

@@ -18,6 +18,8 @@ inline constexpr std::size_t max_object_bytes = std::size_t{64} << 20;
 
 // What interrupted creations leave. Deleting an object there can only fail a running creation.
 inline constexpr std::string_view incomplete_object_directory = "incomplete";
+// Of the objects of check_exclusive_creation in that directory.
+inline constexpr std::string_view probe_name_prefix = "probe-";
 
 struct ObjectRange {
   std::uint64_t offset = 0;

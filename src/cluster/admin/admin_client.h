@@ -43,6 +43,7 @@ class AdminClient final : private TransportHandler {
   AdminClient(ClusterConfig config, Security security);
 
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+  [[nodiscard]] const Security& get_security() const { return security_; }
   // The nodes of the configuration and of add_address, which keeps a known address.
   [[nodiscard]] const std::map<NodeId, std::string>& get_addresses() const { return addresses_; }
   void add_address(NodeId node, const std::string& address) { addresses_.emplace(node, address); }

@@ -1,0 +1,153 @@
+#include "archive/catalog/manifest_search.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include "common/check.h"
+#include "common/keys.h"
+
+namespace tandemkv {
+namespace {
+
+Status make_no_cut_error() {
+  return {ErrorCode::Unavailable,
+          "the archive has no cut yet; the first needs `archive run` for every part, and a base of "
+          "every shard"};
+}
+
+Status make_outside_error(ArchiveCatalog& catalog, std::string_view name, const Manifest& last) {
+  const Result<Manifest> first = read_first_manifest(catalog);
+  return first.is_ok() ? make_error(ErrorCode::InvalidArgument,
+                                    "{} is outside the archive, which reaches from {} to {}", name,
+                                    describe_manifest(*first), describe_manifest(last))
+                       : first.get_status();
+}
+
+Result<Manifest> select_by_time(ArchiveCatalog& catalog, std::int64_t time_ms,
+                                const Manifest& last) {
+  const std::string time_text = format_archive_time(time_ms);
+  // A later manifest could still precede that time.
+  if (time_ms > last.index.get_latest_time_ms()) {
+    return make_outside_error(catalog, time_text, last);
+  }
+  Result<Manifest> manifest = find_manifest_before(catalog, time_ms, last);
+  if (!manifest.is_ok() || manifest->number == 0) {
+    return manifest.is_ok() ? make_outside_error(catalog, time_text, last) : manifest.get_status();
+  }
+  if (!manifest->index.is_time_precise()) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the nodes did not know the time at {}, which may follow {}; select it by "
+                      "its number to use it all the same",
+                      describe_manifest(*manifest), time_text);
+  }
+  if (time_ms - manifest->index.get_latest_time_ms() <= max_cut_age_ms) {
+    return manifest;
+  }
+  const Result<Manifest> next = read_retained_manifest(catalog, manifest->number + 1);
+  if (!next.is_ok() || next->number == 0) {
+    return next.is_ok() ? make_outside_error(catalog, time_text, last) : next.get_status();
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "{} is in a gap of the archive, which has no cut between {} and {}", time_text,
+                    describe_manifest(*manifest), describe_manifest(*next));
+}
+
+}  // namespace
+
+Result<CutSelector> parse_cut_selector(const std::string& text) {
+  constexpr std::string_view number_prefix = "cut:";
+  if (text == "latest") {
+    return CutSelector();
+  }
+  if (std::uint64_t number = 0; text.starts_with(number_prefix) &&
+                                absl::SimpleAtoi(text.substr(number_prefix.size()), &number)) {
+    return CutSelector{.manifest_number = number};
+  }
+  if (absl::Time time; absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    return CutSelector{.time_ms = absl::ToUnixMillis(time)};
+  }
+  return make_error(ErrorCode::InvalidArgument,
+                    "expected a time such as 2027-01-31T18:00:00Z, latest, or cut:NUMBER, not {}",
+                    quote_bytes(text));
+}
+
+std::string format_archive_time(std::int64_t time_ms) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time_ms),
+                          absl::UTCTimeZone());
+}
+
+std::string describe_manifest(const Manifest& manifest) {
+  return fmt::format("{} (cut:{})", format_archive_time(manifest.index.get_latest_time_ms()),
+                     manifest.number);
+}
+
+Result<Manifest> read_first_manifest(ArchiveCatalog& catalog) {
+  while (true) {
+    const Result<std::uint64_t> number = catalog.find_first_number(manifest_directory);
+    if (!number.is_ok() || *number == 0) {
+      return number.is_ok() ? make_no_cut_error() : number.get_status();
+    }
+    if (Result<Manifest> manifest = read_retained_manifest(catalog, *number);
+        !manifest.is_ok() || manifest->number != 0) {
+      return manifest;
+    }
+  }
+}
+
+Result<Manifest> read_last_manifest(ArchiveCatalog& catalog) {
+  Result<Manifest> manifest = catalog.read_last_index<ManifestIndex>(manifest_directory);
+  return manifest.is_ok() && manifest->number == 0 ? make_no_cut_error() : manifest;
+}
+
+Result<Manifest> read_retained_manifest(ArchiveCatalog& catalog, std::uint64_t number) {
+  auto object = catalog.read_object<ManifestIndex>(make_numbered_name(manifest_directory, number));
+  if (object.is_ok()) {
+    return Manifest{number, std::move(object->index)};
+  }
+  const Result<std::uint64_t> first_number = catalog.find_first_number(manifest_directory);
+  return first_number.is_ok() && number < *first_number ? Result(Manifest()) : object.get_status();
+}
+
+Result<Manifest> find_manifest_before(ArchiveCatalog& catalog, std::int64_t time_ms,
+                                      Manifest last) {
+  if (last.index.get_latest_time_ms() <= time_ms) {
+    return last;
+  }
+  const Result<std::uint64_t> first_number = catalog.find_first_number(manifest_directory);
+  if (!first_number.is_ok()) {
+    return first_number.get_status();
+  }
+  Manifest found;
+  for (std::uint64_t begin = *first_number, end = last.number; begin < end;) {
+    const std::uint64_t number = begin + (end - begin) / 2;
+    Result<Manifest> manifest = read_retained_manifest(catalog, number);
+    if (!manifest.is_ok()) {
+      return manifest;
+    }
+    if (manifest->number != 0 && manifest->index.get_latest_time_ms() > time_ms) {
+      end = number;
+    } else {
+      begin = number + 1;
+      found = std::move(*manifest);
+    }
+  }
+  return found;
+}
+
+Result<Manifest> select_manifest(ArchiveCatalog& catalog, const CutSelector& selector) {
+  Result<Manifest> last = read_last_manifest(catalog);
+  if (!last.is_ok() || selector.is_last()) {
+    return last;
+  }
+  if (selector.time_ms) {
+    return select_by_time(catalog, *selector.time_ms, *last);
+  }
+  const std::uint64_t number = *selector.manifest_number;
+  Result<Manifest> manifest =
+      number > last->number ? Manifest() : read_retained_manifest(catalog, number);
+  return manifest.is_ok() && manifest->number == 0
+             ? make_outside_error(catalog, fmt::format("cut:{}", number), *last)
+             : manifest;
+}
+
+}  // namespace tandemkv

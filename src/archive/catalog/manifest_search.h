@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "archive/catalog/archive_catalog.h"
+
+namespace tandemkv {
+
+// A time that follows the last earlier cut by more than this is not restorable.
+inline constexpr std::int64_t max_cut_age_ms = 10000;
+
+// A cut of an archive. Without either field, it is the last.
+struct CutSelector {
+  std::optional<std::int64_t> time_ms;
+  std::optional<std::uint64_t> manifest_number;
+
+  [[nodiscard]] bool is_last() const { return !time_ms && !manifest_number; }
+};
+
+// text is an RFC 3339 time, "latest", or "cut:NUMBER".
+Result<CutSelector> parse_cut_selector(const std::string& text);
+// Returns an RFC 3339 time with milliseconds.
+std::string format_archive_time(std::int64_t time_ms);
+// Returns the time that selects manifest, and its number.
+std::string describe_manifest(const Manifest& manifest);
+
+// These two fail if there is none.
+Result<Manifest> read_first_manifest(ArchiveCatalog& catalog);
+Result<Manifest> read_last_manifest(ArchiveCatalog& catalog);
+// The number of the result is 0 if that manifest has been pruned. It is an error if it is missing.
+Result<Manifest> read_retained_manifest(ArchiveCatalog& catalog, std::uint64_t number);
+// Returns the last manifest up to last whose entries have no time after time_ms. The number of the
+// result is 0 if there is none.
+Result<Manifest> find_manifest_before(ArchiveCatalog& catalog, std::int64_t time_ms, Manifest last);
+
+// Fails if the time of selector is outside the archive, or in a period without a cut.
+Result<Manifest> select_manifest(ArchiveCatalog& catalog, const CutSelector& selector);
+
+}  // namespace tandemkv

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <utility>
+
+#include "archive/catalog/archive_catalog.h"
+
+namespace tandemkv {
+
+// What a process has seen of a sequence earlier than this may have been pruned since. The absence
+// of a number then does not show that it is the next.
+inline constexpr std::chrono::seconds max_observation_age(10);
+
+// Keeps the index of the last object of a sequence. It avoids listings, which are slow and dear.
+template <typename Index>
+class SequenceFollower {
+ public:
+  SequenceFollower(ArchiveCatalog& catalog, std::string_view directory)
+      : catalog_(catalog), directory_(directory) {}
+
+  [[nodiscard]] const NumberedIndex<Index>& get_last() const { return last_; }
+
+  Status read_new_objects() {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (start_time > expiry_time_) {
+      Result<NumberedIndex<Index>> last = catalog_.read_last_index<Index>(directory_);
+      if (!last.is_ok()) {
+        return last.get_status();
+      }
+      last_ = std::move(*last);
+      expiry_time_ = start_time + max_observation_age;
+    }
+    while (true) {
+      auto next = catalog_.find_object<Index>(make_numbered_name(directory_, last_.number + 1));
+      if (!next.is_ok() || !*next) {
+        return next.get_status();
+      }
+      last_ = {last_.number + 1, std::move((*next)->index)};
+      expiry_time_ = start_time + max_observation_age;
+    }
+  }
+
+ private:
+  ArchiveCatalog& catalog_;
+  const std::string directory_;
+  NumberedIndex<Index> last_;
+  std::chrono::steady_clock::time_point expiry_time_;
+};
+
+}  // namespace tandemkv

@@ -1,0 +1,177 @@
+#include "archive/writer/archive_pruning.h"
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "archive/catalog/manifest_search.h"
+#include "archive/catalog/sequence_follower.h"
+#include "archive/writer/archiver_state.h"
+
+namespace tandemkv {
+namespace {
+
+using ObjectNames = std::vector<std::string>;
+
+// No later manifest has an earlier base, or a base with an earlier marker's segment.
+Status list_unneeded_segments(ArchiveCatalog& catalog, const ManifestIndex& manifest,
+                              ObjectNames& names) {
+  std::map<SegmentStream, std::uint64_t> earlier_sequences;
+  for (const ManifestIndex::Shard& item : manifest.shards) {
+    const auto& [stream, sequence] = item.base.earlier_segment;
+    std::uint64_t& earliest = earlier_sequences.try_emplace(stream, sequence).first->second;
+    earliest = std::min(earliest, sequence);
+  }
+  const std::uint64_t first_generation = earlier_sequences.begin()->first.partitioning.generation;
+  const Result<DirectoryListing> streams = catalog.get_store().list_directory(segment_directory);
+  if (!streams.is_ok()) {
+    return streams.get_status();
+  }
+  for (const std::string& name : streams->directories) {
+    const std::optional<SegmentStream> stream = parse_stream_directory(name);
+    if (!stream || stream->partitioning.generation > first_generation) {
+      continue;
+    }
+    const auto earlier = earlier_sequences.find(*stream);
+    const Result<ObjectNames> segments = catalog.list_names_before(
+        make_stream_directory(*stream),
+        earlier != earlier_sequences.end() ? earlier->second + 1 : UINT64_MAX);
+    if (!segments.is_ok()) {
+      return segments.get_status();
+    }
+    names.insert(names.end(), segments->begin(), segments->end());
+  }
+  return {};
+}
+
+// This includes the pieces of interrupted bases.
+Status list_unneeded_bases(ObjectStore& store, const ManifestIndex& manifest, ObjectNames& names) {
+  std::map<ShardId, LogIndex> first_indexes;
+  for (const ManifestIndex::Shard& item : manifest.shards) {
+    const BaseId& id = item.base.id;
+    LogIndex& first_index = first_indexes.try_emplace(id.shard, id.index).first->second;
+    first_index = std::min(first_index, id.index);
+  }
+  for (const auto& [shard, first_index] : first_indexes) {
+    const std::string directory = fmt::format("{}/{}", base_directory, shard);
+    const Result<DirectoryListing> bases = store.list_directory(directory);
+    if (!bases.is_ok()) {
+      return bases.get_status();
+    }
+    for (const std::string& base : bases->directories) {
+      if (parse_name_number(base).value_or(UINT64_MAX) >= first_index) {
+        continue;
+      }
+      const Result<DirectoryListing> pieces =
+          store.list_directory(fmt::format("{}/{}", directory, base));
+      if (!pieces.is_ok()) {
+        return pieces.get_status();
+      }
+      for (const std::string& piece : pieces->objects) {
+        names.push_back(fmt::format("{}/{}/{}", directory, base, piece));
+      }
+    }
+  }
+  return {};
+}
+
+// A running creation then fails and is repeated, but a probe would report a defect of the store.
+Status list_incomplete_objects(ObjectStore& store, ObjectNames& names) {
+  const Result<DirectoryListing> listing = store.list_directory(incomplete_object_directory);
+  if (!listing.is_ok()) {
+    return listing.get_status();
+  }
+  for (const std::string& name : listing->objects) {
+    if (!name.starts_with(probe_name_prefix)) {
+      names.push_back(fmt::format("{}/{}", incomplete_object_directory, name));
+    }
+  }
+  // Most creations that were running have ended by then.
+  std::this_thread::sleep_for(std::chrono::seconds(names.empty() ? 0 : 1));
+  return {};
+}
+
+// Waits until is_reached holds for the last manifest.
+Status wait_for_manifest(SequenceFollower<ManifestIndex>& manifests,
+                         const std::function<bool(const ManifestIndex&)>& is_reached) {
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+    if (Status status = manifests.read_new_objects();
+        !status.is_ok() ||
+        (manifests.get_last().number != 0 && is_reached(manifests.get_last().index))) {
+      return status;
+    }
+  }
+}
+
+}  // namespace
+
+Result<std::uint64_t> prune_archive(CatalogPool& pool, Duration retention) {
+  ArchiveCatalog& catalog = pool.get_catalog();
+  const Result<Manifest> last = catalog.read_last_index<ManifestIndex>(manifest_directory);
+  if (!last.is_ok() || last->number == 0) {
+    return last.is_ok() ? Result<std::uint64_t>(0) : last.get_status();
+  }
+  // So neither a stopped cluster nor one wrong clock shortens what is restorable.
+  const std::int64_t limit_ms = std::min(last->index.get_latest_time_ms(), read_unix_time_ms()) -
+                                retention / std::chrono::milliseconds(1);
+  Result<Manifest> first =
+      retention == Duration::zero() ? last : find_manifest_before(catalog, limit_ms, *last);
+  if (first.is_ok() && first->number == 0) {
+    first = read_first_manifest(catalog);
+  }
+  const Result<ObjectNames> manifests =
+      first.is_ok() ? catalog.list_names_before(manifest_directory, first->number)
+                    : first.get_status();
+  if (!manifests.is_ok()) {
+    return manifests.get_status();
+  }
+  // In ascending order, so that an absent manifest after the first is certainly missing.
+  for (const std::string& name : *manifests) {
+    if (Status status = catalog.get_store().delete_object(name); !status.is_ok()) {
+      return status;
+    }
+  }
+  ObjectNames names;
+  Status status = list_incomplete_objects(catalog.get_store(), names);
+  status = status.is_ok() ? list_unneeded_segments(catalog, first->index, names) : status;
+  status = status.is_ok() ? list_unneeded_bases(catalog.get_store(), first->index, names) : status;
+  const auto delete_object = [&](std::size_t job_index, std::size_t index) {
+    return pool.get_catalog(job_index).get_store().delete_object(names[index]);
+  };
+  status = status.is_ok() ? pool.process_items(names.size(), delete_object) : status;
+  return status.is_ok() ? Result<std::uint64_t>(manifests->size() + names.size()) : status;
+}
+
+Status renew_bases(ArchiveCatalog& catalog, const ProgressHandler& report_progress) {
+  const std::int64_t start_time_ms = read_unix_time_ms();
+  SequenceFollower<ManifestIndex> manifests(catalog, manifest_directory);
+  // The segment with a new base's marker must have no entry from before the call.
+  report_progress("waiting for a new cut, which needs `archive run` for every part");
+  Status status = wait_for_manifest(manifests, [&](const ManifestIndex& manifest) {
+    constexpr std::int64_t max_clock_error_ms = 2000;
+    return manifest.is_time_precise() &&
+           manifest.get_earliest_time_ms() > start_time_ms + max_clock_error_ms;
+  });
+  const Result<std::uint64_t> last_number =
+      status.is_ok() ? catalog.find_last_number(renewal_directory) : status;
+  if (!last_number.is_ok()) {
+    return last_number.get_status();
+  }
+  // A renewal that another command has created since the listing serves as well.
+  status = catalog
+               .create_object(make_numbered_name(renewal_directory, *last_number + 1),
+                              RenewalIndex{start_time_ms})
+               .get_status();
+  return !status.is_ok() ? status
+                         : wait_for_manifest(manifests, [&](const ManifestIndex& manifest) {
+                             const std::size_t renewed_count =
+                                 std::ranges::count_if(manifest.shards, [&](const auto& item) {
+                                   return item.base.renewal_number > *last_number;
+                                 });
+                             report_progress(fmt::format("{} of {} shards have a new base",
+                                                         renewed_count, manifest.shards.size()));
+                             return renewed_count == manifest.shards.size();
+                           });
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,152 @@
+#include "archive/writer/archiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+
+#include "archive/writer/archive_pruning.h"
+#include "archive/writer/base_archiver.h"
+#include "archive/writer/log_archiver.h"
+#include "archive/writer/manifest_writer.h"
+#include "backup/cluster_reader.h"
+#include "cluster/admin/settings_client.h"
+
+namespace tandemkv {
+namespace {
+
+using namespace std::chrono_literals;
+
+Status check_archived_cluster(const AdminClient& admin, const ClusterMap& map, BackupPart part) {
+  constexpr ClusterVersion cut_cluster_version = 4;
+  if (map.cluster_version < cut_cluster_version) {
+    return make_error(ErrorCode::Unavailable,
+                      "an archive needs cluster version {}, but the cluster has {}; finish the "
+                      "upgrade",
+                      cut_cluster_version, map.cluster_version);
+  }
+  if (const std::uint32_t founding_count = to_integer(map.get_metadata_shard());
+      part.count > founding_count) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--part has COUNT={}, but the cluster was created with shard_count={}",
+                      part.count, founding_count);
+  }
+  return check_replica_count(admin, map);
+}
+
+Status enable_cuts(AdminClient& admin, const ClusterMap& map) {
+  ClusterConfig config;
+  apply_stored_settings(map.settings, config);
+  if (config.settings.cut_interval != Duration::zero()) {
+    return {};
+  }
+  spdlog::info("setting cut_interval=1s in the cluster");
+  return set_stored_settings(admin, {"settings.cut_interval=1s"}).get_status();
+}
+
+}  // namespace
+
+Status Archiver::start_threads(AdminClient& admin) {
+  const Result<ClusterMap> map = MapClient(admin).fetch_map();
+  if (Status status =
+          map.is_ok() ? check_archived_cluster(admin, *map, options_.part) : map.get_status();
+      !status.is_ok()) {
+    return status;
+  }
+  Result<ArchiveCatalog> root =
+      ArchiveCatalog::open_for_cluster(options_.url, {map->cluster_id, admin.get_config().name});
+  const Result<Partitioning> partitioning =
+      root.is_ok() ? find_partitioning(*root, options_.part.count) : root.get_status();
+  if (Status status = partitioning.is_ok() ? enable_cuts(admin, *map) : partitioning.get_status();
+      !status.is_ok()) {
+    return status;
+  }
+  const SegmentStream stream{*partitioning, options_.part.number};
+  threads_.emplace_back(
+      [this, stream, client = admin.open_sibling(), catalog = root->open_sibling()]() mutable {
+        LogArchiver archiver(*client, catalog, stream, state_);
+        repeat_step("archive the log", 100ms, [&] { return archiver.run_step(); });
+      });
+  threads_.emplace_back([this, stream, client = admin.open_sibling(),
+                         pool = CatalogPool(*root, options_.job_count)]() mutable {
+    BaseArchiver archiver(*client, pool, stream, options_.base_interval, state_);
+    repeat_step("take a base", 500ms, [&] {
+      client->poll_connections();  // It may have to prove a new certificate.
+      return archiver.run_step(stop_source_.get_token());
+    });
+  });
+  threads_.emplace_back([this, stream, catalog = root->open_sibling()]() mutable {
+    ManifestWriter writer(catalog, stream, state_);
+    repeat_step("advance the manifests", stream.part_number == 1 ? 100ms : 500ms,
+                [&] { return writer.run_step(); });
+  });
+  if (stream.part_number == 1) {
+    threads_.emplace_back([this, pool = CatalogPool(*root, options_.job_count)]() mutable {
+      repeat_step("prune the archive", std::clamp<Duration>(options_.retention / 10, 1s, 10min),
+                  [&]() -> Result<bool> {
+                    const Result<std::uint64_t> count = prune_archive(pool, options_.retention);
+                    return count.is_ok() ? Result(false) : count.get_status();
+                  });
+    });
+  }
+  spdlog::info("archiving part {} of {}", options_.part.number, options_.part.count);
+  return {};
+}
+
+void Archiver::repeat_step(std::string_view name, Duration idle_interval,
+                           const std::function<Result<bool>()>& run_step) {
+  const std::stop_token stop_token = stop_source_.get_token();
+  std::condition_variable_any stop_signal;
+  for (Duration retry_delay{}; !stop_token.stop_requested();) {
+    const Result<bool> has_more = run_step();
+    const Status& error = has_more.get_status();
+    std::unique_lock lock(mutex_);
+    if (error.code == ErrorCode::Unauthorized || error.code == ErrorCode::InvalidArgument) {
+      if (stop_source_.request_stop()) {
+        status_ = make_error(error.code, "cannot {}: {}", name, error.message);
+      }
+      return;
+    }
+    retry_delay = error.is_ok() ? Duration() : std::clamp<Duration>(2 * retry_delay, 250ms, 4s);
+    if (!error.is_ok() && !stop_token.stop_requested()) {
+      ++state_.error_count;
+      spdlog::warn("cannot {}, and will try again: {}", name, error.message);
+    }
+    stop_signal.wait_for(lock, stop_token, std::max(idle_interval, retry_delay),
+                         [&] { return has_more.is_ok() && *has_more; });
+  }
+}
+
+Status Archiver::get_status() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
+}
+
+void Archiver::add_metrics(MetricList& list) const {
+  const auto get_age_seconds = [](std::int64_t time_ms) {
+    return to_seconds(std::chrono::milliseconds(read_unix_time_ms() - time_ms));
+  };
+  list.add_gauge("archive_recovery_point_seconds",
+                 "Age of the last restorable cut, or of the process before the first.",
+                 get_age_seconds(state_.recovery_time_ms));
+  list.add_gauge("archive_last_cut", "Number of the last restorable cut, or 0.",
+                 state_.manifest_number.load());
+  list.add_gauge("archive_shards_without_base", "Shards of this part that await a base.",
+                 state_.shards_without_base.load());
+  list.add_gauge("archive_oldest_base_seconds", "Age of this part's oldest current base.",
+                 get_age_seconds(state_.oldest_base_time_ms));
+  list.add_gauge("archive_base_interval_seconds", "The option --base-interval.",
+                 to_seconds(options_.base_interval));
+  list.add_counter("archive_log_bytes_total", "Archived log entries, before compression.",
+                   state_.log_bytes.load());
+  list.add_counter("archive_segment_bytes_total", "Archived log entries, after compression.",
+                   state_.segment_bytes.load());
+  list.add_counter("archive_base_bytes_total", "Archived cells, after compression.",
+                   state_.base_bytes.load());
+  list.add_counter("archive_gaps_total", "Ranges of entries that no replica retained any more.",
+                   state_.gap_count.load());
+  list.add_counter("archive_errors_total", "Failed steps, which are repeated.",
+                   state_.error_count.load());
+}
+
+}  // namespace tandemkv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "archive/catalog/sequence_follower.h"
+#include "archive/writer/archiver_state.h"
+#include "archive/writer/cut_assembler.h"
+
+namespace tandemkv {
+
+// CB9: follows the manifests. In part 1, without which no cut could complete, it also creates them.
+class ManifestWriter {
+ public:
+  ManifestWriter(ArchiveCatalog& catalog, SegmentStream stream, ArchiverState& state);
+
+  // Returns true if it has found a segment.
+  Result<bool> run_step();
+
+ private:
+  using SteadyClock = std::chrono::steady_clock;
+
+  struct StreamCursor {
+    SegmentId next_segment;
+    SteadyClock::time_point check_time = SteadyClock::now();  // It was not missing then.
+  };
+
+  Status read_new_manifests();
+  // Returns false if the segment does not exist yet.
+  Result<bool> read_next_segment(StreamCursor& cursor);
+
+  ArchiveCatalog& catalog_;
+  const Partitioning partitioning_;
+  ArchiverState& state_;
+  SequenceFollower<ManifestIndex> manifests_;
+  std::vector<StreamCursor> cursors_;  // By part. Empty except in part 1.
+  CutAssembler assembler_;
+  std::vector<std::string> strong_only_fields_;
+};
+
+// The partitioning for processes with part_count. Fails if the archive has another count.
+Result<Partitioning> find_partitioning(ArchiveCatalog& catalog, std::uint32_t part_count);
+// Repeats the last manifest with a new partitioning, which ends the running processes.
+Status change_partitioning(ArchiveCatalog& catalog, std::uint32_t part_count);
+
+}  // namespace tandemkv
