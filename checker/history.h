@@ -42,6 +42,9 @@ struct HistoryHeader {
   bool has_merged_requests = false;
   // Bound on how early or late a time to live ends. Absent: a record may expire at any time.
   std::optional<Timestamp> max_expiry_error;
+  // Shards have split, so only keys with one hash share a shard. All shard numbers are founding
+  // ones.
+  bool has_splits = false;
 
   [[nodiscard]] bool is_sampled(std::string_view key) const;
 };

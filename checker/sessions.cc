@@ -51,7 +51,9 @@ RequestState make_request(const HistoryHeader& header, const Invocation& invocat
     state.is_write |= Operation{.kind = operation.kind}.is_mutation();
     const RecordedOperation& first = invocation.operations.front();
     state.is_single_shard &=
-        operation.key == first.key || get_shard(header, operation) == get_shard(header, first);
+        operation.key == first.key ||
+        (header.has_splits ? get_key_hash(operation.key) == get_key_hash(first.key)
+                           : get_shard(header, operation) == get_shard(header, first));
   }
   state.is_linearizable = state.is_write || invocation.consistency == Consistency::Strong;
   return state;
@@ -315,7 +317,8 @@ void check_majority_loss(Model& model, const MajorityLoss& loss) {
     for (std::size_t index = 0; index < operations.size(); ++index) {
       if ((state.outcome->code == ErrorCode::Ok ||
            index == state.outcome->failed_operation_index) &&
-          (!loss.shard || get_shard(header, operations[index]) == *loss.shard)) {
+          (!loss.shard ||
+           (!header.has_splits && get_shard(header, operations[index]) == *loss.shard))) {
         model.add_violation(
             ViolationKind::NoMajority,
             fmt::format("{} was answered while its shard had no majority, from time={} to {}.",

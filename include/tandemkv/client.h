@@ -59,6 +59,7 @@ struct ClientOptions {
 };
 
 class ClientRuntime;
+class ShardTable;
 
 // One causal order of requests, normally one player's. Requests run one at a time in the order of
 // submission. A session costs no connection. Destroying it lets submitted requests finish.
@@ -143,9 +144,10 @@ class Client {
   // failovers and outages. callback is called like those of requests, and must not be empty.
   [[nodiscard]] Subscription subscribe_key(std::string key, NotificationCallback callback);
 
-  // Blocks until no write that an is_fenceable client has sent to shards before this call can still
-  // take effect, unless that client is running and has not reported it as Indeterminate. Fails with
-  // InvalidArgument below cluster version 4, and inside a callback.
+  // Blocks until no write that an is_fenceable client has sent to shards, or to those split from
+  // them, before this call can still take effect, unless that client is running and has not
+  // reported it as Indeterminate. Fails with InvalidArgument below cluster version 4, and inside a
+  // callback.
   Status fence_shards(const std::vector<std::uint32_t>& shards, std::chrono::milliseconds timeout);
 
   // Without use_io_thread: sends, receives and runs callbacks. Waits at most timeout for an event.
@@ -159,10 +161,14 @@ class Client {
   // must not be called from a callback of another client.
   [[nodiscard]] std::string format_metrics() const;
 
+  // These two reflect the splits that this client has met so far, so their results can change.
+  // Every result of get_shard is below the count. After a split, one number below it has no key.
   [[nodiscard]] std::uint32_t get_shard_count() const;
   [[nodiscard]] std::uint32_t get_shard(std::string_view key) const;
 
  private:
+  friend ShardTable get_shard_table(const Client& client);  // For the project's own tools.
+
   explicit Client(std::shared_ptr<ClientRuntime> runtime);
 
   std::shared_ptr<ClientRuntime> runtime_;

@@ -441,6 +441,9 @@ void SimulatedCluster::check_history() {
   }
   checker::History history = get_history();
   history.header.max_expiry_error = get_max_expiry_error();
+  history.header.has_splits = std::ranges::any_of(get_nodes(), [](SimulatedNode& node) {
+    return node.is_running() && node.get_node().get_shard_table().get_split_count() > 0;
+  });
   const checker::CheckReport report = checker::check_history(history);
   if (!report.violations.empty()) {
     const checker::Violation& violation = report.violations.front();

@@ -40,8 +40,6 @@ Reply execute_with_retries(Session& session, Request request, std::chrono::milli
   }
 }
 
-ShardTable get_shard_table(const Client& client) { return ShardTable(client.get_shard_count()); }
-
 Status fence_ended_commands(Client& client, const std::vector<std::string>& key_prefixes,
                             const std::vector<std::string>& keys) {
   const ShardTable table = get_shard_table(client);
@@ -73,10 +71,8 @@ Status scan_keys(Client& client, const ScanOptions& options,
     const OperationResult& page = reply.results.front();
     cursor = page.value;
     if (cursor && options.reads_only_first_keys && !page.elements.empty()) {
-      const ShardTable shards = get_shard_table(client);
-      const std::optional<ShardId> next_shard =
-          shards.find_next_shard(shards.get_key_shard(page.elements.front()));
-      cursor = next_shard ? std::optional(encode_scan_cursor({*next_shard})) : std::nullopt;
+      cursor = skip_scanned_range(options.key_prefix, *cursor, get_key_hash(page.elements.front()),
+                                  get_shard_table(client));
     }
   }
   return {};

@@ -53,6 +53,7 @@ struct ScanOptions {
 Status scan_keys(Client& client, const ScanOptions& options,
                  const std::function<bool(const std::vector<std::string>&)>& handle_keys);
 
+// A copy of the splits that client has met so far. The client library defines it.
 ShardTable get_shard_table(const Client& client);
 
 }  // namespace tandemkv

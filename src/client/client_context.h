@@ -26,7 +26,7 @@ inline WarningHandler get_warning_handler(const ClientOptions& options) {
 // The state that all parts of one ClientCore share.
 struct ClientContext {
   std::string cluster_name;
-  ShardTable shards;
+  ShardTable shards;  // SP8: it grows.
   std::uint32_t replica_count = 0;
   Duration client_expiry{};
   ClientOptions options;

@@ -1,6 +1,7 @@
 #include "client/client_core.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "client/session_scheduler.h"
@@ -8,6 +9,7 @@
 #include "client/subscription_table.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
+#include "common/instrumentation.h"
 
 namespace tandemkv {
 
@@ -40,6 +42,27 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
     for (const NodeConfig& node : config.nodes) {
       links.add_node(node.id, node.address);
     }
+    unrouted_timer.callback = [this] {
+      for (const auto& callback : std::exchange(unrouted_callbacks, {})) {
+        callback({.kind = ReplyKind::TimedOut});
+      }
+    };
+  }
+
+  // Returns false if split_hashes contradict the table.
+  bool add_splits(const std::vector<KeyHash>& split_hashes,
+                  const std::vector<std::vector<NodeId>>& placement = {}) {
+    if (split_hashes.size() <= context.shards.get_split_count()) {
+      return true;
+    }
+    std::unique_lock lock(table_mutex);
+    const bool is_consistent = context.shards.add_splits(split_hashes);
+    lock.unlock();
+    router.add_routes(placement);
+    ids.follow_splits();
+    scheduler.get_write_tracker().follow_splits();
+    caller.follow_splits();
+    return is_consistent;
   }
 
   ClientContext context;
@@ -49,8 +72,19 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
   ShardCaller caller;
   SessionScheduler scheduler;
   std::unique_ptr<SubscriptionTable> subscriptions;  // Null before the first one.
+  std::mutex table_mutex;  // Held to change context.shards, and by other threads to read it.
+  // Of control requests for a shard that the table lacks.
+  std::vector<std::function<void(const ClientReply&)>> unrouted_callbacks;
+  QueuedTimer unrouted_timer;
 
  private:
+  // N6: the splits of a cluster only differ from this client's on an earlier copy of it.
+  void add_reported_splits(const std::vector<KeyHash>& split_hashes) {
+    if (!add_splits(split_hashes) && !context.is_in_node) {
+      context.rollback_error = make_rollback_error("it lacks a split that this client has seen");
+    }
+  }
+
   bool decode_message(std::string_view payload, auto& message) const {
     return get_frame_type<MessageType>(payload) == message.type && decode_frame(payload, message) &&
            context.shards.has_shard(message.shard);
@@ -64,14 +98,23 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
           fields.settings_version > context.strong_only_fields.settings_version) [[unlikely]] {
         context.strong_only_fields = std::move(fields);
       }
+      if (std::vector<KeyHash> hashes;
+          reply.kind == ReplyKind::Moved && decode_fields(reply.result, hashes)) [[unlikely]] {
+        add_reported_splits(hashes);
+      }
       caller.handle_reply(link, reply);
       scheduler.get_write_tracker().confirm_writes(reply.shard, {reply.term, reply.commit_index});
       router.observe_reply(link, reply);
     } else if (CommitNotice notice; decode_message(payload, notice)) {
       scheduler.get_write_tracker().confirm_writes(notice.shard, notice.commit);
-    } else if (ShardInfo info; decode_message(payload, info)) {
+    } else if (ShardInfo info; get_frame_type<MessageType>(payload) == ShardInfo::type &&
+                               decode_frame(payload, info)) {
       context.client_expiry = Duration(info.client_expiry_us);
       context.cluster_version = std::max(context.cluster_version, info.cluster_version);
+      add_reported_splits(info.split_hashes);
+      if (!context.shards.has_shard(info.shard)) {
+        return false;
+      }
       router.handle_shard_info(link, info);
     } else if (subscriptions && decode_message(payload, change_notice_)) {
       subscriptions->handle_notice(change_notice_);
@@ -195,6 +238,16 @@ void ClientCore::cancel_subscription(SubscriptionId id) {
 
 const ShardTable& ClientCore::get_shard_table() const { return implementation_->context.shards; }
 
+void ClientCore::read_shard_table(const std::function<void(const ShardTable&)>& read) const {
+  const std::scoped_lock lock(implementation_->table_mutex);
+  read(implementation_->context.shards);
+}
+
+void ClientCore::add_splits(const std::vector<KeyHash>& split_hashes,
+                            const std::vector<std::vector<NodeId>>& placement) {
+  implementation_->add_splits(split_hashes, placement);
+}
+
 void ClientCore::raise_epoch(Epoch epoch) {
   implementation_->context.epoch = std::max(implementation_->context.epoch, epoch);
 }
@@ -202,15 +255,27 @@ void ClientCore::raise_epoch(Epoch epoch) {
 void ClientCore::fence_shards(const std::vector<ShardId>& shards, Duration timeout,
                               FenceCallback callback) {
   const ClientContext& context = implementation_->context;
-  send_fences(implementation_->caller, context.shards, shards, context.get_time() + timeout,
-              std::move(callback));
+  send_fences(
+      implementation_->caller, context.shards,
+      [this](const std::vector<KeyHash>& hashes) { add_splits(hashes); }, shards,
+      context.get_time() + timeout, std::move(callback));
 }
 
 void ClientCore::send_control_request(ClientRequest request, Duration timeout,
                                       std::function<void(const ClientReply&)> callback) {
-  const ClientContext& context = implementation_->context;
-  CHECK_INVARIANT(context.shards.has_shard(request.shard), "shard={} is not below id_count={}",
-                  request.shard, context.shards.get_id_count());
+  ClientContext& context = implementation_->context;
+  // A lock can name a child before this node's map has it. T4 repeats the request.
+  if (!context.shards.has_shard(request.shard)) {
+    COVER_BRANCH("SP8_control_request_unrouted");
+    if (callback) {
+      implementation_->unrouted_callbacks.push_back(std::move(callback));
+    }
+    if (!implementation_->unrouted_timer.is_linked()) {
+      context.timers.schedule_at(implementation_->unrouted_timer,
+                                 context.get_time() + std::chrono::milliseconds(20));
+    }
+    return;
+  }
   implementation_->caller.start_call(std::move(request), context.get_time() + timeout,
                                      [callback = std::move(callback)](const CallResult& result) {
                                        if (callback) {

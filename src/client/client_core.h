@@ -73,20 +73,26 @@ class ClientCore {
   // Precondition: check_token has accepted token.
   void import_token(const SessionToken& token);
 
-  // R11. It also raises the epoch to that of each shard's present leader (E4).
-  // Precondition: shards is not empty.
+  // R11, for shards and all that were split from them (SP9). It also raises the epoch to that of
+  // each shard's present leader (E4). Precondition: shards is not empty.
   void fence_shards(const std::vector<ShardId>& shards, Duration timeout, FenceCallback callback);
 
   // Sends a Cancel, decision, ConfirmRelease or DiscardResults to the leader of request.shard, with
   // retries. Fills in tag, term, epoch and timeout_ms. callback, which may be empty, gets the final
-  // reply, or one of kind TimedOut. DiscardResults has no reply.
+  // reply, or one of kind TimedOut, also if the table lacks the shard. DiscardResults has no reply.
   void send_control_request(ClientRequest request, Duration timeout,
                             std::function<void(const ClientReply&)> callback);
   // For a node's own client. Any other has the id of its configuration (N4).
   void set_cluster_id(ClusterId cluster_id);
   // See ClientContext::has_cluster_version.
   [[nodiscard]] bool has_cluster_version(ClusterVersion version) const;
+  // SP8: it has the splits that this client has met, and grows inside the transport's calls.
   [[nodiscard]] const ShardTable& get_shard_table() const;
+  // Calls read with that table. Any thread may call it.
+  void read_shard_table(const std::function<void(const ShardTable&)>& read) const;
+  // split_hashes are committed. placement, which may be empty, is a first guess as at construction.
+  void add_splits(const std::vector<KeyHash>& split_hashes,
+                  const std::vector<std::vector<NodeId>>& placement = {});
   // Whether a request to shard would be sent now.
   [[nodiscard]] bool has_ready_leader(ShardId shard) const;
   // As a node last reported them in refusing a bounded request, or else as in the configuration.

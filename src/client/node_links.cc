@@ -106,7 +106,9 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
                                    .cluster_id = context_.cluster_id,
                                    .uses_reserve = context_.options.uses_reserved_connections});
   }
-  transport_->send_message(link.connection, ShardLookup{shard, context_.is_in_node});
+  transport_->send_message(
+      link.connection, ShardLookup{shard, context_.is_in_node,
+                                   static_cast<std::uint32_t>(context_.shards.get_split_count())});
   link.lookup_time = std::min(link.lookup_time, context_.get_time());
   expect_answer(link);
   return true;

@@ -23,6 +23,8 @@ class RequestIds {
         close_client_(std::move(close_client)),
         identities_(context.shards.get_id_count()) {}
 
+  void follow_splits() { identities_.resize(context_.shards.get_id_count()); }
+
   // The id holds the watermark back until release_id.
   RequestId allocate_id(ShardId shard);
   // Call before release_id if the shard has an entry for id. Only an entry delays the expiry (R7).

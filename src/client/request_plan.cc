@@ -32,8 +32,8 @@ std::pair<int, std::size_t> rank_outcome(const RequestPlan& plan, ErrorCode code
       return {0, 0};
     case ErrorCode::ConditionFailed:
     case ErrorCode::InvalidArgument:
-      // A part of a causal read that was not evaluated may have an earlier failure.
-      if (plan.kind == RequestKind::CausalRead) {
+      // A part of a read that was not evaluated may have an earlier failure.
+      if (plan.kind == RequestKind::CausalRead || plan.kind == RequestKind::StrongRead) {
         return {4, failed_operation_index};
       }
       return {plan.has_idempotency_key ? 4 : 1, failed_operation_index};
@@ -134,6 +134,7 @@ bool RequestPlan::uses_shard(ShardId other_shard) const {
 
 Status RequestPlanner::plan_request(const Request& request, std::optional<ShardId> fixed_shard,
                                     RequestPlan& plan) {
+  plan.split_count = context_.shards.get_split_count();
   if (Status status = decode_operations(request.get_encoded_operations(), operations_);
       !status.is_ok()) {
     return status;
@@ -155,7 +156,9 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
       return {ErrorCode::InvalidArgument, "a key scan cannot have an idempotency key"};
     }
     const Result<ScanCursor> start = find_scan_start(operations_.front(), context_.shards);
-    return start.is_ok() ? assign_shards(request, start->shard, plan) : start.get_status();
+    return start.is_ok()
+               ? assign_shards(request, context_.shards.get_hash_shard(start->first_hash), plan)
+               : start.get_status();
   }
   if (!plan.has_idempotency_key) {
     return assign_shards(request, fixed_shard, plan);
@@ -192,21 +195,35 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
   if (const std::string& decider = request.get_decider(); !decider.empty()) {
     if (std::ranges::find(shards_, get_shard(decider)) != shards_.end()) {
       plan.named_decider = get_shard(decider);
-    } else if (!plan.has_idempotency_key) {  // With a key, such a decider is ignored.
+    } else if (!plan.has_idempotency_key && count_keys_in_founding_shard(decider) == 0) {
+      // With a key, or if only a split has separated it from the operations, it is ignored.
       return make_error(ErrorCode::InvalidArgument, "no operation is on the shard of decider={}",
                         quote_bytes(decider));
     }
   }
   if (request.get_consistency() == Consistency::Strong) {
+    const bool needs_locks = has_many_shards && !is_preview(operations_);
     plan.kind =
-        plan.has_mutation || has_many_shards ? RequestKind::StrongWrite : RequestKind::StrongRead;
+        plan.has_mutation || needs_locks ? RequestKind::StrongWrite : RequestKind::StrongRead;
   } else if (plan.has_mutation && has_many_shards) {
-    return {ErrorCode::InvalidArgument,
-            "a causal write has keys on several shards; use strong consistency or a common {tag}"};
+    if (count_keys_in_founding_shard(operations_.front().key) != operations_.size()) {
+      return {
+          ErrorCode::InvalidArgument,
+          "a causal write has keys on several shards; use strong consistency or a common {tag}"};
+    }
+    COVER_BRANCH("SP8_causal_write_spans_split");
+    plan.kind = RequestKind::StrongWrite;  // It was valid before the split, and stays atomic.
   } else {
     plan.kind = plan.has_mutation ? RequestKind::CausalWrite : RequestKind::CausalRead;
   }
   return has_many_shards || plan.has_idempotency_key ? split_operations(plan) : Status{};
+}
+
+std::size_t RequestPlanner::count_keys_in_founding_shard(std::string_view key) const {
+  const ShardId shard = get_founding_shard(key);
+  return std::ranges::count_if(operations_, [&](const Operation& operation) {
+    return get_founding_shard(operation.key) == shard;
+  });
 }
 
 Status RequestPlanner::split_operations(RequestPlan& plan) {
@@ -226,6 +243,12 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
     const auto found_part = find_part(plan.parts, shard);
     RequestPart& part =
         found_part != plan.parts.end() ? *found_part : plan.parts.emplace_back(RequestPart{shard});
+    // G3: its caller has sent it to one shard, and after a split each part must remain a read.
+    if (part.operations.empty() && is_preview(operations_) &&
+        operation.kind != OperationKind::Preview) [[unlikely]] {
+      append_operation(part.operations, {OperationKind::Preview, operation.key});
+      part.operation_indexes.push_back(0);
+    }
     append_operation(part.operations, operation);
     part.operation_indexes.push_back(index - std::min(index, inserted_count));
     part.key_operation_count += index < inserted_count ? 1 : 0;

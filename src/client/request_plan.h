@@ -36,6 +36,7 @@ struct RequestPlan {
   bool has_several_keys = false;
   std::uint64_t fingerprint = 0;  // If has_idempotency_key.
   std::size_t operation_count = 0;
+  std::size_t split_count = 0;               // Of the table from which it was made.
   std::uint64_t settings_version_bound = 0;  // For the ClientRequest of each part.
   std::optional<ShardId> named_decider;      // From Request::set_decider.
   bool is_from_reader = false;               // T10: it must defer no cancellation.
@@ -65,6 +66,10 @@ class RequestPlanner {
  private:
   Status assign_shards(const Request& request, std::optional<ShardId> fixed_shard,
                        RequestPlan& plan);
+  [[nodiscard]] ShardId get_founding_shard(std::string_view key) const {
+    return context_.shards.get_earlier_shard(get_key_hash(key), 0);
+  }
+  [[nodiscard]] std::size_t count_keys_in_founding_shard(std::string_view key) const;
   Status split_operations(RequestPlan& plan);
 
   const ClientContext& context_;

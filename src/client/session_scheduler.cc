@@ -162,6 +162,9 @@ void SessionScheduler::enqueue_task(Task& task) {
 void SessionScheduler::advance_task(Task& task) {
   SessionState& session = *task.session;
   const bool is_first = &session.tasks.front() == &task;
+  if (task.reply.is_ok() && has_outdated_plan(task)) [[unlikely]] {
+    plan_task_again(task);
+  }
   // N4. A write whose cluster is gone is never resolved, so waiting for it would hide the cause.
   if (task.reply.is_ok() && needs_resolution(task)) [[unlikely]] {
     task.reply.status = context_.replacement_error;
@@ -196,6 +199,17 @@ void SessionScheduler::advance_task(Task& task) {
   }
 }
 
+// SP4. Precondition: no attempt of the old plan can take effect.
+void SessionScheduler::plan_task_again(Task& task) {
+  COVER_BRANCH("SP8_request_planned_again");
+  task.plan = {.settings_version_bound = task.plan.settings_version_bound,
+               .is_from_reader = task.plan.is_from_reader};
+  task.refused_parts.clear();
+  task.is_repeating_parts = false;
+  task.part_result_bytes = 0;
+  task.reply.status = planner_.plan_request(task.request, std::nullopt, task.plan);
+}
+
 // B2: once per request, and before its barrier and all of its parts, so a refusal wastes no work.
 bool SessionScheduler::admit_task(Task& task) {
   if (task.plan.kind == RequestKind::Flush || std::exchange(task.is_admitted, true)) {
@@ -219,7 +233,9 @@ bool SessionScheduler::needs_resolution(const Task& task) {
   if (unresolved_task == nullptr) {
     return false;
   }
+  // With two tables, different shards can have the same key.
   return task.plan.kind != RequestKind::CausalRead ||
+         task.plan.split_count != unresolved_task->plan.split_count ||
          task.plan.uses_shard(unresolved_task->plan.shard) ||
          std::ranges::any_of(unresolved_task->plan.parts, [&](const RequestPart& part) {
            return task.plan.uses_shard(part.shard);
@@ -246,17 +262,24 @@ void SessionScheduler::await_resolution(Task& task) {
 
 // R4, T1, E4: only its own shard can tell that an uncommitted dependency has been lost.
 bool SessionScheduler::needs_barrier(const Task& task) const {
-  if (!task.session->dependency.is_set() || task.plan.kind == RequestKind::CausalRead) {
+  if (!task.session->dependency.is_set()) {
     return false;
   }
   if (task.plan.kind == RequestKind::Flush) {
     return true;
   }
+  // SP8: the written key may now be in a child, where even a read would miss a loss.
+  if (task.session->dependency_split_count < task.plan.split_count) {
+    return true;
+  }
+  if (task.plan.kind == RequestKind::CausalRead) {
+    return false;
+  }
   if (task.plan.is_transaction()) {
     return !coordinator_.can_carry_dependency(task.plan, task.attempts,
                                               task.session->dependency_shard);
   }
-  return task.plan.shard != task.session->dependency_shard;
+  return task.plan.shard != task.session->dependency_shard || task.plan.parts.size() > 1;
 }
 
 // A node of release 0.3.3 cannot decode an addition. The client knows the version once it has a
@@ -391,7 +414,7 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
                       part != nullptr ? part->operation_indexes : std::span<const std::uint32_t>(),
                       task.reply);
   }
-  if (--task.call_count == 0 && !repeat_refused_part(task) && !retry_transaction(task)) {
+  if (--task.call_count == 0 && !repeat_refused_part(task) && !retry_task(task)) {
     finish_task(task);
   }
 }
@@ -403,6 +426,7 @@ void SessionScheduler::track_write(Task& task, const ClientReply& reply) {
   if (reply.kind == ReplyKind::Executed) {
     session.dependency_shard = reply.shard;
     session.dependency = position;
+    session.dependency_split_count = task.plan.split_count;
     tracker_.add_write(reply.shard, {position, session.id, task.number, true});
   } else if (reply.kind == ReplyKind::Fast) {
     task.reply.used_fast_path = true;
@@ -412,13 +436,18 @@ void SessionScheduler::track_write(Task& task, const ClientReply& reply) {
   }
 }
 
-bool SessionScheduler::retry_transaction(Task& task) {
+bool SessionScheduler::retry_task(Task& task) {
   if (task.reply.status.code != ErrorCode::Conflict) {
     return false;
   }
   if (!task.callback) {
     task.reply.status.code = ErrorCode::Unavailable;  // The resolution of an attempt that failed.
     return false;
+  }
+  if (has_outdated_plan(task)) {
+    task.reply = {};
+    context_.timers.schedule_now(task.timer);
+    return true;
   }
   const Instant retry_time =
       context_.get_time() + context_.draw_retry_delay(task.attempts.conflict_count++);

@@ -77,8 +77,9 @@ class SessionScheduler final : private WriteListener {
     ShardId dependency_shard{};
     ShardId fast_completion_shard{};
     Position dependency;
-    Position fast_completion;               // C3: the next request reports it to the leader.
-    const Task* unresolved_task = nullptr;  // R5: a write whose outcome is unknown.
+    std::size_t dependency_split_count = 0;  // Of the plan of that write.
+    Position fast_completion;                // C3: the next request reports it to the leader.
+    const Task* unresolved_task = nullptr;   // R5: a write whose outcome is unknown.
     std::vector<RequestNumber> lost_writes;
     std::vector<Interruption> undelivered_interruptions;  // While there is one, new tasks fail.
     bool is_closed = false;
@@ -92,6 +93,12 @@ class SessionScheduler final : private WriteListener {
                     Delivery delivery, std::chrono::milliseconds timeout);
   void enqueue_task(Task& task);
   void advance_task(Task& task);
+  [[nodiscard]] bool has_outdated_plan(const Task& task) const {
+    return task.plan.split_count != context_.shards.get_split_count() &&
+           task.plan.kind != RequestKind::Flush &&
+           task.plan.shard != context_.shards.get_metadata_shard();
+  }
+  void plan_task_again(Task& task);
   bool admit_task(Task& task);
   [[nodiscard]] static bool needs_resolution(const Task& task);
   [[nodiscard]] bool needs_barrier(const Task& task) const;
@@ -107,7 +114,8 @@ class SessionScheduler final : private WriteListener {
   bool postpone_refused_part(Task& task, const RequestPart& part);
   void handle_result(Task& task, const RequestPart* part, const CallResult& result);
   void track_write(Task& task, const ClientReply& reply);
-  bool retry_transaction(Task& task);
+  // After a conflict, which includes a key that has moved.
+  bool retry_task(Task& task);
   void finish_task(Task& task);
   void fail_task(Task& task, Status status);
   void record_reply(const Task& task, const Reply& reply);

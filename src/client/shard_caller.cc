@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/instrumentation.h"
+#include "wire/operations.h"
 #include "wire/request_checksum.h"
 
 namespace tandemkv {
@@ -64,6 +65,13 @@ Status make_refusal_error(std::optional<RefusalReason> reason, ShardId shard,
   const RefusalText text = get_refusal_text(*reason);
   return make_error(ErrorCode::Overloaded, "shard {} is overloaded ({}): {}", shard, text.name,
                     text.description);
+}
+
+// A transaction handles it like any other part that was not evaluated (I4), and the scheduler then
+// plans the request again.
+CallResult make_moved_result(ShardId shard) {
+  return {make_error(ErrorCode::Conflict, "a split has moved a key out of shard {}", shard),
+          {.kind = ReplyKind::Moved, .shard = shard}};
 }
 
 }  // namespace
@@ -222,6 +230,41 @@ void ShardCaller::hold_call(Call& call) {
   }
 }
 
+// SP4: the parent may have executed an uncertain attempt, so only its answer can end that call.
+bool ShardCaller::has_moved_key(const Call& call) const {
+  const ClientRequest& request = call.request;
+  if ((call.has_uncertain_attempt && is_numbered(request.kind)) ||
+      !context_.shards.has_data_shard(request.shard)) {
+    return false;
+  }
+  const HashRange range = context_.shards.get_range(request.shard);
+  return has_operations(request.kind) &&
+         std::ranges::any_of(decode_unchecked_operations(request.operations),
+                             [&](const Operation& operation) {
+                               return operation.kind != OperationKind::ScanKeys &&
+                                      !range.has_hash(get_key_hash(operation.key));
+                             });
+}
+
+// A new client knows only the founding shards, and their leaders may be down or far away.
+void ShardCaller::follow_splits() {
+  shards_.resize(context_.shards.get_id_count());
+  IntrusiveList<Call> moved_calls;
+  for (ShardCalls& calls : shards_) {
+    for (auto item = calls.held_calls.begin(); item != calls.held_calls.end();) {
+      if (Call& call = *item++; has_moved_key(call)) {
+        call.unlink();
+        moved_calls.push_back(call);
+      }
+    }
+  }
+  while (!moved_calls.empty()) {
+    COVER_BRANCH("SP8_held_call_moved");
+    Call& call = take_front(moved_calls);
+    finish_call(call, make_moved_result(call.request.shard));
+  }
+}
+
 void ShardCaller::hold_sent_calls(ShardId shard) {
   ShardCalls& calls = shards_[to_integer(shard)];
   while (!calls.sent_calls.empty()) {
@@ -324,9 +367,11 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
       handle_unusable_id(call, reply);
       break;
     case ReplyKind::Moved:
-      finish_call(call, {make_error(ErrorCode::Unavailable,
-                                    "a split has moved a key out of shard {}", call.request.shard),
-                         reply});
+      finish_call(call, make_moved_result(call.request.shard));
+      break;
+    case ReplyKind::UnknownShard:
+      end_attempt(call, true);
+      retry_later(call);
       break;
     case ReplyKind::RolledBack:
       finish_call(call, {{ErrorCode::RolledBack, {}}, reply});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -16,7 +17,7 @@ namespace tandemkv {
 
 struct CallResult {
   // Ok if reply holds a result, or is the answer to a control request. Conflict if the id that the
-  // caller supplied can never execute.
+  // caller supplied can never execute, or if a split has moved a key (SP4).
   Status status;
   // Of kind TimedOut unless the leader has sent a result or a final verdict. Its views are valid
   // during the callback.
@@ -51,6 +52,8 @@ class ShardCaller {
   void release_id(ShardId shard, const RequestId& id, std::size_t result_bytes = 0);
 
   void handle_reply(NodeLink& sender, const ClientReply& reply);
+  // Call when the context's table has grown. Ends the held calls that would get Moved.
+  void follow_splits();
   void hold_sent_calls(ShardId shard);
   void send_held_calls(ShardId shard);
   // H6: ends the held calls that have a deadline and do not wait through an outage of this length.
@@ -115,6 +118,7 @@ class ShardCaller {
   void complete_if_confirmed(Call& call);
   void handle_unusable_id(Call& call, const ClientReply& reply);
   void handle_refusal(Call& call, const ClientReply& reply);
+  [[nodiscard]] bool has_moved_key(const Call& call) const;
   void handle_timer(Call& call);
   void abandon_call(Call& call, const Status& reason);
   void start_cancellation(Call& call);
@@ -126,7 +130,7 @@ class ShardCaller {
   RequestIds& ids_;
   WitnessPolicy witness_policy_;
   TimeAnchor time_anchor_{context_, links_, router_};
-  std::vector<ShardCalls> shards_;
+  std::deque<ShardCalls> shards_;  // A split moves no item.
   SlotPool<Call> calls_;
 };
 

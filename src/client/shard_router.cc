@@ -65,19 +65,31 @@ absl::InlinedVector<NodeLink*, 8> list_replicas(const ShardRoute& route) {
 
 ShardRouter::ShardRouter(ClientContext& context, NodeLinks& links, RouteListener& listener,
                          const std::vector<std::vector<NodeId>>& placement)
-    : context_(context),
-      links_(links),
-      listener_(listener),
-      routes_(context.shards.get_id_count()) {
-  CHECK_INVARIANT(placement.size() == routes_.size(), "placement has {} shards; expected {}",
-                  placement.size(), routes_.size());
-  for (std::uint32_t index = 0; index < routes_.size(); ++index) {
-    for (const NodeId node : placement[index]) {
-      routes_[index].placement.push_back(&links_.add_node(node, {}));
-    }
-    routes_[index].lookup_timer.callback = [this, index] { check_route(ShardId{index}); };
-  }
+    : context_(context), links_(links), listener_(listener) {
+  CHECK_INVARIANT(placement.size() >= context.shards.get_id_count(),
+                  "placement has {} shards; expected at least {}", placement.size(),
+                  context.shards.get_id_count());
+  add_routes(placement);
   idle_timer_.callback = [this] { close_idle_links(); };
+}
+
+void ShardRouter::add_routes(const std::vector<std::vector<NodeId>>& placement) {
+  while (routes_.size() < context_.shards.get_id_count()) {
+    const ShardId shard{static_cast<std::uint32_t>(routes_.size())};
+    ShardRoute& route = routes_.emplace_back();
+    route.lookup_timer.callback = [this, shard] { check_route(shard); };
+    if (to_integer(shard) < placement.size()) {
+      for (const NodeId node : placement[to_integer(shard)]) {
+        route.placement.push_back(&links_.add_node(node, {}));
+      }
+    } else {
+      // The parent's leader campaigns first (SP7), and gets the first lookup.
+      const ShardRoute& parent = get_route(context_.shards.get_parent(shard));
+      route.placement = parent.get_likely_voters();
+      std::rotate(route.placement.begin(), std::ranges::find(route.placement, parent.leader),
+                  route.placement.end());
+    }
+  }
 }
 
 std::optional<Duration> ShardRouter::get_cluster_time() const {
@@ -428,7 +440,7 @@ void ShardRouter::close_idle_links() {
     if (is_kept) {
       kept_links.insert(route.voters.begin(), route.voters.end());
     }
-    if (is_kept || (route.is_used && &route == &routes_.back())) {
+    if (is_kept || (route.is_used && &route == &get_route(context_.shards.get_metadata_shard()))) {
       kept_links.insert(route.leader);
     }
     if (route.call_count != 0) {

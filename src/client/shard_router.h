@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -82,6 +83,10 @@ class ShardRouter {
   // Asks a replica at once, so that handle_shard_outage follows if the outage still lasts.
   void confirm_outage(ShardId shard);
 
+  // Adds a route for each new shard of the context's table. A child that placement lacks starts on
+  // the nodes of its parent.
+  void add_routes(const std::vector<std::vector<NodeId>>& placement);
+
   void add_call(ShardId shard);
   void remove_call(ShardId shard) { --routes_[to_integer(shard)].call_count; }
 
@@ -108,7 +113,7 @@ class ShardRouter {
   ClientContext& context_;
   NodeLinks& links_;
   RouteListener& listener_;
-  std::vector<ShardRoute> routes_;
+  std::deque<ShardRoute> routes_;  // By shard. A split moves no item.
   // H9: the only node outside a shard to which lookups open a connection, and until when.
   NodeLink* fallback_link_ = nullptr;
   Instant fallback_end_time_;

@@ -26,13 +26,14 @@ auto find_successor(CompactDeque<UnconfirmedWrite>& writes, Position position) {
 
 WriteTracker::WriteTracker(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
                            WriteListener& listener)
-    : context_(context),
-      router_(router),
-      caller_(caller),
-      listener_(listener),
-      shards_(context.shards.get_id_count()) {
-  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
-    shards_[index].flush_timer.callback = [this, index] { flush_oldest_term(ShardId{index}); };
+    : context_(context), router_(router), caller_(caller), listener_(listener) {
+  follow_splits();
+}
+
+void WriteTracker::follow_splits() {
+  while (shards_.size() < context_.shards.get_id_count()) {
+    const ShardId shard{static_cast<std::uint32_t>(shards_.size())};
+    shards_.emplace_back().flush_timer.callback = [this, shard] { flush_oldest_term(shard); };
   }
 }
 

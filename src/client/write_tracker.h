@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "client/compact_deque.h"
@@ -29,6 +30,7 @@ class WriteTracker {
   WriteTracker(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
                WriteListener& listener);
 
+  void follow_splits();
   void add_write(ShardId shard, const UnconfirmedWrite& write);
   // Confirms the writes of commit's term, up to its index.
   void confirm_writes(ShardId shard, Position commit);
@@ -59,7 +61,7 @@ class WriteTracker {
   const ShardRouter& router_;
   ShardCaller& caller_;
   WriteListener& listener_;
-  std::vector<ShardWrites> shards_;
+  std::deque<ShardWrites> shards_;  // A split moves no item.
 };
 
 }  // namespace tandemkv

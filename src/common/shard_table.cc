@@ -57,6 +57,25 @@ std::optional<ShardId> ShardTable::find_next_shard(ShardId shard) const {
   return last_hash == UINT32_MAX ? std::nullopt : std::optional(get_hash_shard(last_hash + 1));
 }
 
+ShardId ShardTable::get_earlier_shard(KeyHash hash, std::size_t split_count) const {
+  ShardId shard = get_hash_shard(hash);
+  while (to_integer(shard) > founding_count_ + split_count) {
+    shard = get_parent(shard);
+  }
+  return shard;
+}
+
+std::vector<ShardId> ShardTable::list_descendants(ShardId shard) const {
+  const HashRange range = get_initial_range(shard);
+  std::vector<ShardId> shards;
+  for (std::size_t index = find_start_index(range.first);
+       index < starts_.size() && starts_[index].first_hash <= range.last; ++index) {
+    shards.push_back(starts_[index].shard);
+  }
+  std::ranges::sort(shards);
+  return shards;
+}
+
 std::vector<std::string> ShardTable::make_key_per_shard() const {
   // Without a split, the metadata shard is last and needs no item.
   std::vector<std::string> keys(split_hashes_.empty() ? founding_count_ : get_id_count());
@@ -68,6 +87,16 @@ std::vector<std::string> ShardTable::make_key_per_shard() const {
     }
   }
   return keys;
+}
+
+bool ShardTable::add_splits(const std::vector<KeyHash>& split_hashes) {
+  for (std::size_t index = 0; index < split_hashes.size(); ++index) {
+    if (index < split_hashes_.size() ? split_hashes_[index] != split_hashes[index]
+                                     : !add_split(split_hashes[index])) {
+      return false;
+    }
+  }
+  return true;
 }
 
 std::optional<ShardId> ShardTable::add_split(KeyHash first_hash) {

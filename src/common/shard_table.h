@@ -57,6 +57,15 @@ class ShardTable {
   [[nodiscard]] ShardId get_parent(ShardId shard) const {
     return parents_.at(to_integer(shard) - founding_count_ - 1);
   }
+  [[nodiscard]] bool is_child(ShardId shard) const { return shard > get_metadata_shard(); }
+  // The shard of hash in the table that had only the first split_count splits.
+  [[nodiscard]] ShardId get_earlier_shard(KeyHash hash, std::size_t split_count) const;
+  // Returns shard, and all that have received hashes from it, in ascending order of their ids.
+  [[nodiscard]] std::vector<ShardId> list_descendants(ShardId shard) const;
+  // The range of shard at its creation. Precondition: has_shard(shard).
+  [[nodiscard]] HashRange get_initial_range(ShardId shard) const {
+    return initial_ranges_[to_integer(shard)];
+  }
   // True if key was in shard at its creation, so that a client with an earlier table may send it
   // there. The metadata shard takes any key. Precondition: has_shard(shard).
   [[nodiscard]] bool may_route_key(ShardId shard, std::string_view key) const {
@@ -68,6 +77,9 @@ class ShardTable {
 
   // The first hash of each child, in ascending order of their ids.
   [[nodiscard]] const std::vector<KeyHash>& get_split_hashes() const { return split_hashes_; }
+  [[nodiscard]] std::size_t get_split_count() const { return split_hashes_.size(); }
+  // Takes the further splits of another table. Returns false if that is of another cluster.
+  bool add_splits(const std::vector<KeyHash>& split_hashes);
   // Gives the hashes from first_hash to the end of its shard to a child, and returns that. Returns
   // nothing, and has no effect, if a shard starts at first_hash.
   std::optional<ShardId> add_split(KeyHash first_hash);

@@ -6,10 +6,16 @@
 
 #include "cluster/cluster_description.h"
 #include "common/cluster_id.h"
+#include "common/config_keys.h"
 #include "common/instrumentation.h"
 #include "common/keys.h"
 
 namespace tandemkv {
+namespace {
+
+constexpr ClusterVersion first_splitting_version = 4;
+
+}  // namespace
 
 void InboundConnections::handle_open(ConnectionId connection) {
   connections_.add_value(connection).rights = transport_.get_rights(connection);
@@ -71,6 +77,28 @@ void InboundConnections::follow_cluster_version() {
       worker_.get_replica_set().send_shard_info(connection, config_.get_metadata_shard());
     }
   }
+}
+
+std::size_t InboundConnections::count_unsplittable_clients() {
+  return std::ranges::count_if(connections_.list_connections(), [&](ConnectionId connection) {
+    const Connection& state = *connections_.find_value(connection);
+    return state.has_hello && state.peer == NodeId::None &&
+           state.max_cluster_version < first_splitting_version;
+  });
+}
+
+// SP8. Such a program could not reach a moved key, and its scans and backups would omit the child.
+bool InboundConnections::check_split_support(ConnectionId connection,
+                                             ClusterVersion max_cluster_version) {
+  if (max_cluster_version >= first_splitting_version ||
+      worker_.get_replica_set().count_known_shard_ids() == config_.shard_count + 1) {
+    return true;
+  }
+  transport_.send_message(
+      connection, Refusal{ErrorCode::InvalidArgument,
+                          "a shard of the cluster has been split, which the connecting program "
+                          "does not support; upgrade that program to release 0.4.0 or later"});
+  return false;
 }
 
 Status InboundConnections::check_hello(const Hello& hello, Rights rights) const {
@@ -193,6 +221,9 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
     transport_.send_message(connection, Refusal{status.code, status.message});
     return false;
   }
+  if (!check_split_support(connection, hello.max_cluster_version)) {
+    return false;
+  }
   if (hello.target == NodeId::None) {
     return send_description(connection, state);
   }
@@ -230,6 +261,10 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
 bool InboundConnections::handle_client_frame(ConnectionId connection, Connection& state,
                                              std::string_view payload) {
   const auto type = get_frame_type<MessageType>(payload);
+  if (state.max_cluster_version < first_splitting_version &&
+      !check_split_support(connection, state.max_cluster_version)) [[unlikely]] {
+    return false;
+  }
   if (!state.is_admitted && (type == ClientRequest::type || type == ShardLookup::type) &&
       !admit_client(connection, state)) {
     return false;
@@ -239,23 +274,22 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
     return worker_.add_request(connection, state.rights, payload.substr(1));
   }
   if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
-                          worker_.get_replica_set().get_shard_table().has_shard(lookup.shard)) {
-    worker_.get_replica_set().send_shard_info(connection, lookup.shard);
+                          to_integer(lookup.shard) <= max_shard_count) {
+    ReplicaSet& replicas = worker_.get_replica_set();
+    replicas.send_shard_info(connection, lookup.shard,
+                             lookup.split_count < replicas.get_shard_table().get_split_count());
     // A new client would otherwise need one round trip for each shard that this node leads.
     if (!std::exchange(state.has_lookup, true)) {
       if (!lookup.is_from_node) {
         reachability_.add_client(connection);
       }
-      for (const Replica* replica : worker_.get_replica_set().get_replicas()) {
-        // The client may know no child of a split, and would take its ShardInfo for malformed.
-        if (replica->get_leader() != nullptr && replica->get_shard() != lookup.shard &&
-            replica->get_shard() <= config_.get_metadata_shard()) {
-          worker_.get_replica_set().send_shard_info(connection, replica->get_shard());
+      for (const Replica* replica : replicas.get_replicas()) {
+        if (replica->get_leader() != nullptr && replica->get_shard() != lookup.shard) {
+          replica->send_shard_info(connection);
         }
       }
-    } else if (Replica* replica = worker_.get_replica_set().find_replica(lookup.shard);
-               replica != nullptr && replica->get_leader() == nullptr) {
-      replica->watch_leader(connection);
+    } else {
+      replicas.watch_leader(connection, lookup.shard);
     }
     return true;
   }

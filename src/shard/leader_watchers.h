@@ -27,6 +27,10 @@ class LeaderWatchers {
     if (end_times_.empty() || leadership_ == std::pair(raft.get_term(), raft.get_leader_node())) {
       return;
     }
+    // A candidacy must not end the watch, or the client would have to poll for its winner.
+    if (leadership_.second == NodeId::None && raft.get_leader_node() == NodeId::None) {
+      return;
+    }
     for (const auto& [connection, end_time] : std::exchange(end_times_, {})) {
       if (end_time >= clock.get_time()) {
         notify(connection);

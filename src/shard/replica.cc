@@ -296,14 +296,17 @@ void Replica::handle_message(NodeId sender, const AppendReply& message) {
   }
 }
 
-void Replica::send_shard_info(ConnectionId connection) const {
+void Replica::send_shard_info(ConnectionId connection, bool has_splits) const {
   environment_.info_sender.send_replica_info(connection, get_raft_state(),
-                                             state_.get_committed().get_client_floor());
+                                             state_.get_committed().get_client_floor(), has_splits);
 }
 
 SlowReason Replica::record_request(const ClientRequest& request, Operations operations) {
   if (leader_) {
     return SlowReason::OldView;  // The leader's own witness decides when it executes (S2).
+  }
+  if (state_.get_committed().get_split().has_moved_key(operations)) [[unlikely]] {
+    return SlowReason::OldView;  // No entry would follow, so the record would stay until S4.
   }
   // A failover could have to defer a request for these records until they are usable (D4, D7).
   if (const UnreplayedRequests& unreplayed = state_.get_committed().get_unreplayed();

@@ -51,7 +51,7 @@ class Replica {
   void set_placement(std::vector<NodeId> placement);
   // Call after ClusterClock::update_bounds, while samples are requested.
   void handle_time_change();
-  void send_shard_info(ConnectionId connection) const;
+  void send_shard_info(ConnectionId connection, bool has_splits = false) const;
   // H8: sends another ShardInfo if the leader changes soon.
   void watch_leader(ConnectionId connection);
 

@@ -28,15 +28,18 @@ std::string_view get_advice(const RaftState& replica) {
 
 }  // namespace
 
-void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard) const {
-  send_info(connection, {.shard = shard}, map_.get_placement(shard, shards_));
+void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard,
+                                     bool has_splits) const {
+  const bool is_known = shards_.has_shard(shard) || to_integer(shard) < map_.placement.size();
+  send_info(connection, {.shard = shard},
+            is_known ? map_.get_placement(shard, shards_) : std::vector<NodeId>(), has_splits);
 }
 
 void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState& replica,
-                                        ClientId client_floor) const {
+                                        ClientId client_floor, bool has_splits) const {
   const ShardId shard = replica.get_shard();
   if (replica.is_inactive()) {
-    send_placement(connection, shard);
+    send_placement(connection, shard, has_splits);
     return;
   }
   const View& view = replica.get_last_view();
@@ -53,11 +56,12 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .recent_leaders = list_recent_leaders(replica),
              .advice = get_advice(replica),
              .logged_term = logged_leaders.empty() ? Term::None : logged_leaders.back().term},
-            view.position.is_set() ? view.get_voters() : map_.get_placement(shard, shards_));
+            view.position.is_set() ? view.get_voters() : map_.get_placement(shard, shards_),
+            has_splits);
 }
 
 void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
-                                const std::vector<NodeId>& voters) const {
+                                const std::vector<NodeId>& voters, bool has_splits) const {
   const TimeBounds time = cluster_clock_.get_bounds();
   info.time_ms = time.is_precise ? time.latest_ms : 0;
   info.client_expiry_us = config_.settings.get_min_client_retention().count();
@@ -69,6 +73,9 @@ void ShardInfoSender::send_info(ConnectionId connection, ShardInfo info,
   }
   info.cluster_id = map_.cluster_id;
   info.cluster_version = map_.cluster_version;
+  if (has_splits) {
+    info.split_hashes = shards_.get_split_hashes();
+  }
   for (const NodeId voter : voters) {
     info.voters.push_back({voter, addresses_.get_address(voter)});
   }

@@ -23,17 +23,19 @@ class ShardInfoSender {
         addresses_(addresses),
         cluster_clock_(cluster_clock) {}
 
-  // For a shard of which this node has no replica.
-  void send_placement(ConnectionId connection, ShardId shard) const;
-  void send_replica_info(ConnectionId connection, const RaftState& replica,
-                         ClientId client_floor) const;
+  // For a shard of which this node has no replica, or which it does not know yet. has_splits adds
+  // those of the table.
+  void send_placement(ConnectionId connection, ShardId shard, bool has_splits = false) const;
+  void send_replica_info(ConnectionId connection, const RaftState& replica, ClientId client_floor,
+                         bool has_splits = false) const;
   [[nodiscard]] StrongOnlyFields get_strong_only_fields() const {
     return {map_.settings.version, config_.strong_only_fields};
   }
   [[nodiscard]] bool has_unconverted_shard() const { return !map_.unconverted_shards.empty(); }
 
  private:
-  void send_info(ConnectionId connection, ShardInfo info, const std::vector<NodeId>& voters) const;
+  void send_info(ConnectionId connection, ShardInfo info, const std::vector<NodeId>& voters,
+                 bool has_splits) const;
 
   Transport& transport_;
   const ClusterConfig& config_;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "common/hash_range.h"
 #include "common/quorum.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
@@ -120,8 +121,12 @@ struct ShardLookup {
   static constexpr MessageType type = MessageType::ShardLookup;
   ShardId shard{};
   bool is_from_node = false;  // H4: the sender does not count as a client that reaches the node.
+  std::uint32_t split_count = 0;  // SP8: of the sender's table.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.is_from_node); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.shard, self.is_from_node);
+    visit.visit_added_if(self.split_count != 0, self.split_count);
+  }
 };
 
 // H4: the client cannot reach node, a leader. The receiver passes that on, and does not answer.
@@ -176,6 +181,8 @@ struct ShardInfo {
   TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
   std::string_view advice;     // What an operator may have to do before the shard serves, or empty.
   Term logged_term = Term::None;  // N6: the last of recent_leaders whose entry has committed.
+  // SP8: those of the sender's table, in the answer to a lookup that has fewer. Otherwise empty.
+  std::vector<KeyHash> split_hashes;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
@@ -185,6 +192,7 @@ struct ShardInfo {
     visit.visit_added(self.recent_leaders);
     visit.visit_added(self.advice);
     visit.visit_added(self.logged_term);
+    visit.visit_added_if(!self.split_hashes.empty(), self.split_hashes);
   }
 };
 
@@ -230,7 +238,8 @@ enum class RequestKind : std::uint8_t {
   // T10: no shard may cancel id for the next max_lock_wait_ms. There is no reply.
   DeferCancellation = 16,
   // R11: Committed once a fence entry that follows the request's arrival has committed. Invalid
-  // below cluster version 4.
+  // below cluster version 4. operations is the client's number of splits. If the shard has split
+  // since, the result has the split hashes (SP9).
   Fence = 17,
   // X9: TimeAnswer. Only a client that has got an anchor sends it.
   ReadTime = 18,
@@ -238,6 +247,10 @@ enum class RequestKind : std::uint8_t {
 
 constexpr bool is_causal(RequestKind kind) {
   return kind == RequestKind::CausalRead || kind == RequestKind::CausalWrite;
+}
+
+constexpr bool has_operations(RequestKind kind) {
+  return kind <= RequestKind::Witness || kind == RequestKind::Prepare;
 }
 
 constexpr bool has_reply(RequestKind kind) {
@@ -405,8 +418,11 @@ enum class ReplyKind : std::uint8_t {
   Dequeued = 19,
   // X9: to ReadTime. It has only an anchor.
   TimeAnswer = 20,
-  // A final verdict (SP4): a committed split has given one of the keys to another shard.
+  // A final verdict (SP4): a committed split has given one of the keys to another shard. result
+  // has the split hashes.
   Moved = 21,
+  // A refusal (SP8): the node has yet to learn of a shard that the transaction names.
+  UnknownShard = 22,
 };
 
 struct StrongOnlyFields {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/client_core.h"
 #include "cluster/leader_placement.h"
 #include "common/check.h"
 #include "store/store_keys.h"
@@ -58,6 +59,7 @@ Replica& ReplicaSet::open_replica(ShardId shard) {
 void ReplicaSet::add_known_splits(const std::vector<KeyHash>& split_hashes) {
   if (split_hashes.size() > known_splits_.size()) {
     known_splits_ = split_hashes;
+    environment_.client.add_splits(split_hashes, map_.placement);
   }
 }
 
@@ -77,7 +79,13 @@ bool ReplicaSet::begin_creation(ShardId shard) {
 
 Replica& ReplicaSet::finish_creation(ShardId shard) {
   unfinished_children_.erase(shard);
-  return open_replica(shard);
+  Replica& replica = open_replica(shard);
+  for (const auto& [connection, watched_shard] : std::exchange(child_watchers_, {})) {
+    if (watched_shard == shard) {
+      replica.watch_leader(connection);
+    }
+  }
+  return replica;
 }
 
 void ReplicaSet::prefetch_replicas(std::span<const ShardId> shards) const {
@@ -179,11 +187,23 @@ bool ReplicaSet::run_timers() {
   return !due_replicas_.empty();
 }
 
-void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard) const {
+void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard, bool has_splits) const {
   if (const Replica* replica = find_replica(shard)) {
-    replica->send_shard_info(connection);
+    replica->send_shard_info(connection, has_splits);
   } else {
-    environment_.info_sender.send_placement(connection, shard);
+    environment_.info_sender.send_placement(connection, shard, has_splits);
+  }
+}
+
+// The clients of the moved keys pause until they find the child's leader, so they must not poll.
+void ReplicaSet::watch_leader(ConnectionId connection, ShardId shard) {
+  constexpr std::size_t max_child_watcher_count = 65536;  // The others poll.
+  if (Replica* const replica = find_replica(shard); replica == nullptr) {
+    if (!may_open_replica(shard) && child_watchers_.size() < max_child_watcher_count) {
+      child_watchers_[connection] = shard;
+    }
+  } else if (replica->get_leader() == nullptr) {
+    replica->watch_leader(connection);
   }
 }
 

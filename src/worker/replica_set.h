@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -52,7 +53,14 @@ class ReplicaSet {
   void confirm_map();
   [[nodiscard]] bool is_map_confirmed() const { return is_map_confirmed_; }
   [[nodiscard]] bool has_suspended_replica() const;
-  void send_shard_info(ConnectionId connection, ShardId shard) const;
+  void send_shard_info(ConnectionId connection, ShardId shard, bool has_splits = false) const;
+  // H8, also for the child that this node is about to create.
+  void watch_leader(ConnectionId connection, ShardId shard);
+  // SP8: the ids below it exist, or are about to.
+  [[nodiscard]] std::uint32_t count_known_shard_ids() const {
+    return to_integer(shards_.get_metadata_shard()) + 1 +
+           static_cast<std::uint32_t>(std::max(known_splits_.size(), map_.split_hashes.size()));
+  }
   // See CommitNotices::Sender.
   [[nodiscard]] bool send_commit_notice(ConnectionId connection, const CommitNotice& write) const;
   [[nodiscard]] const Placement& get_initial_placement() const { return initial_placement_; }
@@ -80,6 +88,8 @@ class ReplicaSet {
   ShardTable& shards_;
   std::vector<KeyHash> known_splits_;
   std::set<ShardId> unfinished_children_;
+  // They have asked for the leader of a child of which this node had no replica.
+  std::map<ConnectionId, ShardId> child_watchers_;
   std::size_t log_bytes_ = 0;
   const Placement initial_placement_;
   // From the initial placement, so that the move of one shard changes no other's successor.

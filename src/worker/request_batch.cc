@@ -3,6 +3,8 @@
 #include <span>
 #include <utility>
 
+#include "common/config_keys.h"
+#include "common/instrumentation.h"
 #include "data/cells.h"
 #include "data/footprint.h"
 #include "data/lists.h"
@@ -42,7 +44,7 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
   const ClientRequest& request = item.request;
   Decoder decoder(item.encoded_request);
   decoder(item.request);
-  if (!decoder.is_ok() || !environment_.shards.has_shard(request.shard)) {
+  if (!decoder.is_ok() || to_integer(request.shard) > max_shard_count) {
     return false;
   }
   // A later release may have added fields.
@@ -50,7 +52,8 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
   bytes_.set_size(bytes_.get_size() + (is_copied ? encoded_request.size() : 0));
   item.status =
       request.shard != config_.get_metadata_shard() || rights.is_operator || rights.is_peer
-          ? validate_request(request, config_, environment_.shards, item.operations)
+          ? validate_request(request, config_, environment_.shards, item.operations,
+                             replicas_.count_known_shard_ids())
           : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
   if (!rights.is_client && item.status.is_ok() &&
       (request.kind == RequestKind::DeferCancellation ||
@@ -182,7 +185,11 @@ void RequestBatch::run_request(const DecodedRequest& item) {
     reply.kind = ReplyKind::OutdatedSettings;
     reply.term = request.term;
     reply.result = result;
-  } else if (status.is_ok()) {
+  } else if (status.code == ErrorCode::Conflict) {
+    COVER_BRANCH("SP8_unknown_shard_named");
+    reply.kind = ReplyKind::UnknownShard;
+    reply.term = request.term;
+  } else if (status.is_ok() || status.code == ErrorCode::Unavailable) {
     replicas_.send_shard_info(connection, request.shard);
     reply.kind = ReplyKind::NotLeader;
   } else if (status.code == ErrorCode::Overloaded) {

@@ -1,5 +1,4 @@
-// SP3 to SP7. Clients cannot route to a child yet, so these scenarios read its cells from the
-// store.
+// SP3 to SP7. These scenarios compare the stored cells of all replicas.
 
 #include <absl/algorithm/container.h>
 #include <gmock/gmock.h>
@@ -158,16 +157,10 @@ TEST_F(SplitScenario, ChildServesUpperHashesFromItsParentsGeneration) {
   }
   EXPECT_GT(wait_for_leader(child_shard).get_raft_state(child_shard).get_committed_view().epoch,
             wait_for_leader().get_raft_state(first_shard).get_committed_view().epoch);
-  EXPECT_THAT(execute_request(session_, make_write(get_upper_key(), "parent")).status.message,
-              testing::HasSubstr("a split has moved"));
-  for (const Consistency consistency : {Consistency::Causal, Consistency::Strong}) {
-    EXPECT_EQ(execute_request(session_, Request(consistency).get_field(get_upper_key(), "owner"))
-                  .status.code,
-              ErrorCode::Unavailable);
-  }
   auto& [lower_key, lower_value] = *lower_values_.begin();
   EXPECT_TRUE(execute_request(session_, make_write(lower_key, lower_value = "new")).is_ok());
-  write_to_child(get_upper_key(), "child");
+  EXPECT_TRUE(execute_request(session_, make_write(get_upper_key(), "child")).is_ok());
+  upper_values_[get_upper_key()] = "child";
   expect_both_halves();
 
   // The parent's WAL may still have the old value.
@@ -214,16 +207,23 @@ TEST_F(SplitScenario, ParentAnswersRetryOfMovedWriteFromItsResult) {
 
 TEST_F(SplitScenario, ReplaySkipsWriteToMovedKey) {
   start_with_records();
-  split_shard();
   filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
-  const PendingReply reply = submit_request(session_, make_write(get_upper_key(), "parent"));
+  const PendingReply reply =
+      submit_request(session_, make_write(get_upper_key(), "child")
+                                   .require_absent(get_upper_key(), "once")
+                                   .set_field(get_upper_key(), "once", "child"));
   wait_for_witness_records(get_followers(), 1);
+  filter_messages<StaleRecord>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  split_shard();
   SimulatedNode& leader = wait_for_leader();
   leader.stop_process(Failure::PowerLoss);
   run_for(1ms);
   get_network().end_faults();
 
-  EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::Unavailable);
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 0);
+  upper_values_[get_upper_key()] = "child";
   leader.start_process();
   expect_both_halves();
 }

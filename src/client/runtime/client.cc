@@ -217,6 +217,9 @@ Status Client::fence_shards(const std::vector<std::uint32_t>& shards,
       return make_error(ErrorCode::InvalidArgument, "shard={} is not below shard_count={}", shard,
                         get_shard_count());
     }
+    if (shard == runtime_->get_host()->config.shard_count) {
+      return make_error(ErrorCode::InvalidArgument, "shard={} is the metadata shard", shard);
+    }
     shard_ids.push_back(ShardId{shard});
   }
   const auto submit = [&](const ReplyCallback& callback) {
@@ -242,10 +245,24 @@ void Client::poll_events(std::chrono::microseconds timeout) {
 
 std::string Client::format_metrics() const { return runtime_->format_metrics(); }
 
-std::uint32_t Client::get_shard_count() const { return runtime_->get_host()->config.shard_count; }
+std::uint32_t Client::get_shard_count() const {
+  std::uint32_t count = 0;
+  runtime_->read_shard_table([&](const ShardTable& table) {
+    count = table.get_split_count() == 0 ? table.get_data_shard_count() : table.get_id_count();
+  });
+  return count;
+}
 
 std::uint32_t Client::get_shard(std::string_view key) const {
-  return to_integer(get_key_shard(key, get_shard_count()));
+  ShardId shard{};
+  runtime_->read_shard_table([&](const ShardTable& table) { shard = table.get_key_shard(key); });
+  return to_integer(shard);
+}
+
+ShardTable get_shard_table(const Client& client) {
+  std::optional<ShardTable> copy;
+  client.runtime_->read_shard_table([&](const ShardTable& table) { copy = table; });
+  return std::move(*copy);
 }
 
 }  // namespace tandemkv

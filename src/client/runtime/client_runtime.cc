@@ -62,6 +62,7 @@ struct ClosingLoop {
 ClientHost::ClientHost(LocatedCluster cluster)
     : config(cluster.config),
       placement(cluster.make_placement()),
+      split_hashes(cluster.split_hashes),
       security(std::move(cluster.security)),
       loop(config.settings.poll_duration),
       transport(loop, security) {
@@ -132,6 +133,7 @@ ClientRuntime::ClientRuntime(std::shared_ptr<ClientHost> host, ClientOptions opt
       core_(std::make_unique<ClientCore>(host_->config, host_->placement,
                                          guard_callbacks(std::move(options)), host_->loop,
                                          host_->transport, make_random_seed())) {
+  core_->add_splits(host_->split_hashes, host_->placement);
   host_->cores.push_back(core_.get());
   host_->warning_handlers.push_back(&warning_handler_);
   core_timer_.callback = [this] { schedule_core(core_->run_pending_work()); };

@@ -28,6 +28,7 @@ struct ClientHost {
 
   const ClusterConfig config;
   const std::vector<std::vector<NodeId>> placement;
+  const std::vector<KeyHash> split_hashes;  // Of placement.
   const Security security;
   TimerQueue core_timers;  // One timer per ClientCore that has work.
   EventLoop loop;
@@ -64,6 +65,10 @@ class ClientRuntime {
   Status import_token(const SessionToken& token);
   // Callable only from the callback of a successful request.
   [[nodiscard]] SessionToken make_token() const { return core_->make_token(); }
+
+  void read_shard_table(const std::function<void(const ShardTable&)>& read) const {
+    core_->read_shard_table(read);
+  }
 
   SubscriptionId subscribe_key(std::string key, NotificationCallback callback);
   void cancel_subscription(SubscriptionId id);

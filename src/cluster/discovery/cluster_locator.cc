@@ -52,7 +52,8 @@ Result<LocatedCluster> discover_cluster(const std::string& address_list, Securit
   apply_stored_settings(description->map.settings, config);
   security.is_network_trusted = config.is_network_trusted;
   return LocatedCluster{std::move(config), std::move(security),
-                        std::move(description->map.placement)};
+                        std::move(description->map.placement),
+                        std::move(description->map.split_hashes)};
 }
 
 Status resolve_cluster_id(const std::filesystem::path& path, const Security& security,

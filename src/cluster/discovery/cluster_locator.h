@@ -27,7 +27,8 @@ struct LocatorOptions {
 struct LocatedCluster {
   ClusterConfig config;
   Security security;
-  Placement reported_placement;  // Empty if config is from a file.
+  Placement reported_placement;       // Empty if config is from a file.
+  std::vector<KeyHash> split_hashes;  // Of reported_placement.
 
   // A first guess of each shard's replicas.
   [[nodiscard]] Placement make_placement() const;

@@ -18,18 +18,19 @@ std::size_t get_cost(std::string_view key, KeyPage::Source source) {
 
 }  // namespace
 
-KeyPage::KeyPage(const Operation& operation, const ShardTable& shards)
+KeyPage::KeyPage(const Operation& operation, const ShardTable& shards, KeyHash last_hash)
     : key_prefix_(operation.field),
       max_key_count_(std::min(operation.integer, max_scan_key_count)),
       shards_(shards),
-      lists_deadlines_(operation.key == deadline_scan_mode) {
-  const ScanCursor start = *find_scan_start(operation, shards);
-  shard_ = start.shard;
-  previous_key_ = start.last_key;
+      lists_deadlines_(operation.key == deadline_scan_mode),
+      encoded_start_(operation.value),
+      start_(*find_scan_start({operation.kind, {}, key_prefix_, encoded_start_}, shards)) {
+  start_.limit_hashes(last_hash);
 }
 
 void KeyPage::add_key(std::string_view key, Source source) {
-  if (key <= previous_key_ || !is_scanned_key(key, key_prefix_) || ends_before(key)) {
+  if (key <= get_previous_key() || !is_scanned_key(key, key_prefix_) || ends_before(key) ||
+      !get_hashes().has_hash(get_key_hash(key))) {
     return;
   }
   const auto [candidate, is_new] = candidates_.emplace(key, source);
@@ -69,14 +70,13 @@ std::size_t KeyPage::build_operations() {
 }
 
 std::optional<ScanCursor> KeyPage::find_next_cursor() const {
+  ScanCursor cursor = start_;
   if (last_key_) {
-    return ScanCursor{shard_, *last_key_};
-  }
-  const std::optional<ShardId> next_shard = shards_.find_next_shard(shard_);
-  if (!next_shard || shards_.find_prefix_shard(key_prefix_)) {
+    cursor.segments.back().last_key = *last_key_;
+  } else if (!cursor.finish_hashes(key_prefix_, shards_)) {
     return std::nullopt;
   }
-  return ScanCursor{*next_shard};
+  return cursor;
 }
 
 std::string_view KeyPage::build_result(std::string_view read_result) {
@@ -98,7 +98,7 @@ std::string_view KeyPage::build_result(std::string_view read_result) {
     }
   }
   if (const std::optional<ScanCursor> cursor = find_next_cursor()) {
-    const std::string encoded_cursor = encode_scan_cursor(*cursor);
+    const std::string encoded_cursor = encode_scan_cursor(*cursor, shards_);
     encode_fields(items, ResultItem{.kind = ResultItemKind::Value, .value = encoded_cursor});
   }
   return result_ = items.get_view();

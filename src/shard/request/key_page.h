@@ -21,11 +21,14 @@ class KeyPage {
     Cache,          // The record may differ from the store's, so a read tells.
   };
 
-  // Precondition: operation is valid.
-  KeyPage(const Operation& operation, const ShardTable& shards);
+  // Precondition: operation is valid, and starts at or below last_hash, which ends the shard.
+  KeyPage(const Operation& operation, const ShardTable& shards, KeyHash last_hash);
+  KeyPage(const KeyPage&) = delete;
+  KeyPage& operator=(const KeyPage&) = delete;
 
   [[nodiscard]] const std::string& get_key_prefix() const { return key_prefix_; }
-  [[nodiscard]] const std::string& get_previous_key() const { return previous_key_; }
+  [[nodiscard]] std::string_view get_previous_key() const { return start_.get_last_key(); }
+  [[nodiscard]] HashRange get_hashes() const { return start_.get_hashes(); }
   // True if key and all later keys belong to no page or to a later one. Precondition: key does not
   // precede the prefix.
   [[nodiscard]] bool ends_before(std::string_view key) const {
@@ -49,8 +52,8 @@ class KeyPage {
   const std::size_t max_key_count_;
   const ShardTable& shards_;
   const bool lists_deadlines_;
-  ShardId shard_{};
-  std::string previous_key_;
+  const std::string encoded_start_;
+  ScanCursor start_;                     // Its keys point into encoded_start_.
   std::optional<std::string> last_key_;  // Absent while the page reaches the end of the shard.
   std::map<std::string, Source, std::less<>> candidates_;
   std::size_t cost_ = 0;  // Of candidates_.

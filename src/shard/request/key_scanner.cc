@@ -75,11 +75,20 @@ std::size_t KeyScanner::run_slice(std::size_t max_work) {
 
 void KeyScanner::start_page(const Waiter& waiter) {
   const auto request = decode_trusted<ClientRequest>(waiter.encoded_request);
-  page_ = std::make_shared<KeyPage>(decode_unchecked_operations(request.operations).front(),
-                                    environment_.shards);
+  const Operation operation = decode_unchecked_operations(request.operations).front();
+  const KeyHash last_hash = executor_.get_latest().get_split().range.last;
+  // A split has followed the request's arrival, and its next attempt gets Moved.
+  if (find_scan_start(operation, environment_.shards)->first_hash > last_hash) {
+    queues_.ready_queue.push_back(waiter.id);
+    environment_.work_scheduler.schedule_waiters(shard_);
+    environment_.work_scheduler.schedule_slice(shard_);
+    return;
+  }
+  page_ = std::make_shared<KeyPage>(operation, environment_.shards, last_hash);
   waiter_id_ = waiter.id;
   std::int64_t visit_count = 0;  // Includes the keys that no scan lists.
-  for (auto key = index_.lower_bound(std::max(page_->get_key_prefix(), page_->get_previous_key()));
+  for (auto key = index_.lower_bound(
+           std::max<std::string_view>(page_->get_key_prefix(), page_->get_previous_key()));
        key != index_.end() && !page_->ends_before(*key); ++key) {
     page_->add_key(*key, Cache);
     if (++visit_count == max_scan_key_count) {
@@ -103,7 +112,10 @@ void KeyScanner::add_locked_keys(const ControlState& state) {
 void KeyScanner::read_store(std::string_view previous_key, std::size_t remaining_read_count) {
   const std::string& generation_prefix = executor_.get_cache().get_generation_prefix();
   KeyRange range = get_key_prefix_range(generation_prefix, page_->get_key_prefix());
-  range.hashes = executor_.get_latest().get_split().range;
+  // A generation that no split has shared needs no filter, and its range is open.
+  if (!executor_.get_latest().get_split().range.is_full()) {
+    range.hashes = page_->get_hashes();
+  }
   std::string record_prefix;
   append_record_prefix(record_prefix, generation_prefix, previous_key);
   range.begin = std::clamp(get_prefix_range(record_prefix).end, range.begin, range.end);

@@ -117,26 +117,40 @@ void RequestRules::run_timers() {
   }
 }
 
-// SP4. A failover can lose a pending split, and would then replay the refused write.
 bool RequestRules::refuse_moved_keys(Attempt& attempt) {
-  const SplitState& split = latest_.get_split();
-  if (!split.has_moved_key(attempt.operations)) [[likely]] {
+  if (!latest_.get_split().has_moved_key(attempt.operations)) [[likely]] {
     return false;
   }
+  answer_moved(attempt);
+  return true;
+}
+
+// SP4. A failover can lose a pending split, and would then replay the refused write.
+void RequestRules::answer_moved(Attempt& attempt) {
+  const SplitState& split = latest_.get_split();
   COVER_BRANCH("SP4_key_moved");
   if (split.index <= raft_.get_commit_index() || gate_.reserve_capacity(attempt, held_reply)) {
-    replies_.send_reply_after_commit(attempt.get_address(), {.kind = ReplyKind::Moved},
-                                     split.index);
+    replies_.send_reply_after_commit(
+        attempt.get_address(),
+        {.kind = ReplyKind::Moved, .result = encode_to_string(split.split_hashes)}, split.index);
   }
-  return true;
 }
 
 // K2. A key scan continues as the read of its candidates, under the rules of any other read.
 bool RequestRules::open_read(Attempt& attempt) {
+  const KeyHash last_hash = latest_.get_split().range.last;
   if (attempt.waiter != nullptr && attempt.waiter->key_page) [[unlikely]] {
+    // SP9: the child may have changed the stored cells that the page has read.
+    if (attempt.waiter->key_page->get_hashes().last > last_hash) {
+      answer_moved(attempt);
+      return false;
+    }
     attempt.operations = attempt.waiter->key_page->get_operations();
-  } else if (attempt.operations.front().kind == OperationKind::ScanKeys) [[unlikely]] {
-    gate_.await_key_page(attempt);
+  } else if (const Operation& first = attempt.operations.front();
+             first.kind == OperationKind::ScanKeys) [[unlikely]] {
+    find_scan_start(first, environment_.shards)->first_hash > last_hash
+        ? answer_moved(attempt)
+        : gate_.await_key_page(attempt);
     return false;
   }
   return !refuse_moved_keys(attempt) && gate_.open_records(attempt);
@@ -595,8 +609,15 @@ void RequestRules::run_fence(Attempt& attempt) {
     // A request that arrives just before the tick appends the fence that the waiters need.
     queues_.wake_admission_queue();
   }
-  replies_.send_reply_after_commit(attempt.get_address(), {.kind = ReplyKind::Committed},
-                                   latest_.get_fence_index());
+  // SP9: the client must also fence the children that it does not know.
+  const SplitState& split = latest_.get_split();
+  std::size_t split_count = 0;
+  Decoder(attempt.request.operations)(split_count);
+  const std::string result =
+      split.split_hashes.size() > split_count ? encode_to_string(split.split_hashes) : "";
+  replies_.send_reply_after_commit(attempt.get_address(),
+                                   {.kind = ReplyKind::Committed, .result = result},
+                                   std::max(latest_.get_fence_index(), split.index));
 }
 
 // T2. The reply promises that no failover can restore the lock.

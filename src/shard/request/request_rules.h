@@ -38,9 +38,10 @@ class RequestRules {
   void cancel_stale_record(const RequestId& id);
 
  private:
-  // As RequestGate::open_records and evaluate_attempt, also for a key scan.
   // Returns true if it has answered or queued the attempt.
   bool refuse_moved_keys(Attempt& attempt);
+  void answer_moved(Attempt& attempt);
+  // As RequestGate::open_records and evaluate_attempt, also for a key scan.
   bool open_read(Attempt& attempt);
   std::optional<Evaluation> evaluate_read(Attempt& attempt, ReadPoint point = {});
   void run_causal_read(Attempt& attempt);

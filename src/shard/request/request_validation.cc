@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/config_keys.h"
 #include "common/keys.h"
 #include "data/footprint.h"
 #include "wire/key_scan.h"
@@ -27,9 +28,11 @@ Status validate_key_scan(const ClientRequest& request, const ShardTable& shards,
                          const Operation& operation) {
   const Result<ScanCursor> start = find_scan_start(operation, shards);
   if (start.is_ok() &&
-      (start->shard != request.shard ||
+      (!shards.has_data_shard(request.shard) ||
+       !shards.get_initial_range(request.shard).has_hash(start->first_hash) ||
        (request.kind != RequestKind::CausalRead && request.kind != RequestKind::StrongRead))) {
-    return make_error(invalid, "a key scan must be a read of shard {}", start->shard);
+    return make_error(invalid, "a key scan must be a read of shard {}",
+                      shards.get_hash_shard(start->first_hash));
   }
   return start.get_status();
 }
@@ -70,34 +73,50 @@ bool has_valid_part_list(const ClientRequest& request) {
           absl::c_find_if(parts, is_local)->request == request.id);
 }
 
+// The table may lack a child. See names_unknown_shard.
+bool may_be_data_shard(ShardId shard, const ShardTable& table) {
+  return shard != table.get_metadata_shard() && to_integer(shard) <= max_shard_count;
+}
+
+// If the shard does not exist, T4 could never release the lock.
+bool names_unknown_shard(const ClientRequest& request, std::uint32_t id_count) {
+  const auto is_unknown = [&](ShardId shard) { return to_integer(shard) >= id_count; };
+  return std::ranges::any_of(request.participants, is_unknown) ||
+         std::ranges::any_of(request.transactions, is_unknown, &TransactionId::decider);
+}
+
 // T4 keeps the list, and sends one request for each item.
 bool has_valid_participants(const ClientRequest& request, const ShardTable& table) {
-  if (request.participants.empty() || request.participants.size() >= table.get_data_shard_count()) {
+  if (request.participants.empty() || request.participants.size() >= max_shard_count) {
     return request.participants.empty();
   }
   absl::InlinedVector<ShardId, 8> shards(request.participants.begin(), request.participants.end());
   shards.push_back(request.shard);
   absl::c_sort(shards);
   return absl::c_adjacent_find(shards) == shards.end() &&
-         absl::c_all_of(shards, [&](ShardId shard) { return table.has_data_shard(shard); });
+         absl::c_all_of(shards, [&](ShardId shard) { return may_be_data_shard(shard, table); });
 }
 
 }  // namespace
 
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,
-                        const ShardTable& shards, std::vector<Operation>& operations) {
+                        const ShardTable& shards, std::vector<Operation>& operations,
+                        std::uint32_t known_id_count) {
   using enum RequestKind;
   operations.clear();  // Those of an earlier request may point to freed bytes.
   const RequestKind kind = request.kind;
   if (kind < CausalRead || kind > ReadTime) {
     return make_error(invalid, "request kind={} is out of range", kind);
   }
+  if (!shards.has_shard(request.shard)) [[unlikely]] {
+    return {ErrorCode::Unavailable, {}};
+  }
   if (!has_valid_participants(request, shards)) {
     return make_error(invalid, "the {} participants of a request are not distinct other shards",
                       request.participants.size());
   }
   const auto has_decider = [&](const TransactionId& id) {
-    return shards.has_data_shard(id.decider);
+    return may_be_data_shard(id.decider, shards);
   };
   if (request.transactions.size() > max_transaction_id_count ||
       (request.max_lock_wait_ms != 0 && request.view.is_set()) ||
@@ -111,6 +130,9 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
       (kind == StrongWrite && !request.transactions.empty()) ||
       (!request.participants.empty() && kind != StrongWrite && kind != Witness)) {
     return make_error(invalid, "the transaction of a request of kind={} is malformed", kind);
+  }
+  if (names_unknown_shard(request, std::max(known_id_count, shards.get_id_count()))) [[unlikely]] {
+    return {ErrorCode::Conflict, {}};
   }
   if (kind == Subscribe) [[unlikely]] {
     return validate_subscription_update(request, shards);

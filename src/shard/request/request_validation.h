@@ -11,15 +11,13 @@
 
 namespace tandemkv {
 
-inline bool has_operations(RequestKind kind) {
-  return kind <= RequestKind::Witness || kind == RequestKind::Prepare;
-}
-
 // Decodes the request's operations, if its kind has any, and returns InvalidArgument unless it is
 // well-formed. It reads no state, so a leader and its witnesses agree.
-// Precondition: shards.has_shard(request.shard).
+// SP8: returns Unavailable if shards lacks request.shard, and Conflict if its transaction has a
+// shard that is neither in shards nor below known_id_count. The client may know a child first.
 Status validate_request(const ClientRequest& request, const ClusterConfig& config,
-                        const ShardTable& shards, std::vector<Operation>& operations);
+                        const ShardTable& shards, std::vector<Operation>& operations,
+                        std::uint32_t known_id_count = 0);
 
 // A shard adopts the epochs and client ids of requests, and then needs room above them (E3, R7).
 // Under a fixed limit, one request at that limit would put every later request beyond it. So the

@@ -1,0 +1,352 @@
+// SP4, SP8, SP9: clients whose table is older than the cluster's.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "tests/simulator/scenario_fixture.h"
+
+namespace tandemkv::simulator {
+namespace {
+
+class SplitClientScenario : public ScenarioTest {
+ protected:
+  static constexpr KeyHash middle_hash = KeyHash{1} << 31;
+  static constexpr ShardId child_shard{2};  // Of one founding shard.
+
+  void start_with_session() {
+    start_cluster();
+    session_ = open_session();
+  }
+  // Returns the key at `index` among those with a hash in range.
+  static std::string find_key(HashRange range, int index = 0, std::string_view prefix = "player:") {
+    for (int number = 0;; ++number) {
+      if (std::string key = fmt::format("{}{}", prefix, number);
+          range.has_hash(get_key_hash(key)) && index-- == 0) {
+        return key;
+      }
+    }
+  }
+  static Request make_addition(std::string_view key,
+                               Consistency consistency = Consistency::Strong) {
+    return Request(consistency).increment_field(key, "coins", 1);
+  }
+  std::string read_coins(std::string_view key) {
+    const Reply reply = execute_request({&cluster_->create_client({}), 0}, key);
+    return reply.results.at(0).value.value_or("absent");
+  }
+  using ScenarioTest::execute_request;
+  Reply execute_request(TestSession session, std::string_view key) {
+    session.id = session.client->open_session();
+    return execute_request(session, Request(Consistency::Strong).get_field(key, "coins"));
+  }
+
+  Status append_split(ShardId shard = first_shard, KeyHash first_hash = middle_hash) {
+    std::optional<Status> status;
+    SimulatedNode& leader = wait_for_leader(shard);
+    leader.get_process().post_event(
+        [&] { status = leader.find_replica(shard)->get_leader()->append_split(first_hash); });
+    wait_until("the leader has run append_split", [&] { return status.has_value(); });
+    return status.value();
+  }
+  void split_shard(ShardId shard = first_shard, KeyHash first_hash = middle_hash) {
+    ASSERT_EQ(append_split(shard, first_hash).message, "");
+    wait_for_leader(ShardId{options_.shard_count + ++split_count_});
+    run_for(100ms);
+  }
+  void replace_leader(ShardId shard = first_shard) {
+    SimulatedNode& leader = wait_for_leader(shard);
+    leader.stop_process(Failure::PowerLoss);
+    run_for(1ms);
+    get_network().end_faults();
+    wait_for_leader(shard);
+    leader.start_process();
+  }
+  FilterId drop_replies() {
+    return filter_messages<ClientReply>(FilterAction::Drop,
+                                        [](const Envelope&, const auto&) { return true; });
+  }
+
+  const std::string lower_key_ = find_key({0, middle_hash - 1});
+  const std::string upper_key_ = find_key({middle_hash, UINT32_MAX});
+  TestSession session_;
+  std::uint32_t split_count_ = 0;
+};
+
+TEST_F(SplitClientScenario, EveryKindOfRequestFollowsMovedKey) {
+  start_with_session();
+  std::vector<std::pair<TestSession, Request>> requests;
+  for (const Consistency consistency : {Consistency::Causal, Consistency::Strong}) {
+    for (const Request& request :
+         {make_addition(upper_key_, consistency),
+          Request(consistency).get_field(upper_key_, "coins"),
+          make_addition(lower_key_, consistency).increment_field(upper_key_, "coins", 1),
+          Request(consistency).get_field(lower_key_, "coins").get_field(upper_key_, "coins")}) {
+      requests.emplace_back(open_session(), request);
+    }
+  }
+  split_shard();
+
+  for (const auto& [session, request] : requests) {
+    EXPECT_EQ(execute_request(session, Request(request).set_conflict_retry(false)).status.message,
+              "");
+    run_for(100ms);
+  }
+  EXPECT_EQ(read_coins(lower_key_), "2");
+  EXPECT_EQ(read_coins(upper_key_), "4");
+}
+
+TEST_F(SplitClientScenario, RequestDuringSplitIsAnsweredWithoutPolling) {
+  start_with_session();
+  ASSERT_EQ(append_split().message, "");
+  const PendingReply reply = submit_request(session_, make_addition(upper_key_));
+  wait_for_leader(child_shard);
+  run_for(8ms);  // The shortest interval of lookups is 15 ms.
+
+  ASSERT_TRUE(reply->has_value());
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+}
+
+TEST_F(SplitClientScenario, WriteThatParentExecutedIsNotRepeatedAtChild) {
+  start_with_session();
+  const FilterId filter = drop_replies();
+  const PendingReply reply = submit_request(session_, make_addition(upper_key_).set_timeout(20s));
+  const FilterId route_filter = freeze_route(session_);
+  run_for(20ms);
+  split_shard();
+  // The write is held while a lookup brings the table.
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  restrict_elections(nullptr);
+  run_for(10ms);
+  get_network().remove_filter(filter);
+  get_network().remove_filter(route_filter);
+  wait_until("the client has the table",
+             [&] { return session_.client->get_core().get_shard_table().get_split_count() == 1; });
+  get_network().end_faults();
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(read_coins(upper_key_), "1");
+}
+
+TEST_F(SplitClientScenario, NewClientReachesChildWhileParentHasNoLeader) {
+  start_with_session();
+  split_shard();
+  filter_messages<ShardInfo>(FilterAction::Drop, [](const Envelope&, const ShardInfo& info) {
+    return info.shard == first_shard && info.split_hashes.empty();
+  });
+  rewrite_messages<ShardInfo>([](ShardInfo& info) {
+    return info.shard == first_shard && std::exchange(info.leader, NodeId::None) != NodeId::None;
+  });
+
+  EXPECT_EQ(read_coins(upper_key_), "absent");
+}
+
+TEST_F(SplitClientScenario, ReadOfChildReportsWriteThatParentLost) {
+  start_with_session();
+  const TestSession other_session{session_.client, session_.client->open_session()};
+  drop_appends();
+  ASSERT_TRUE(execute_request(session_, make_addition(upper_key_, Consistency::Causal)).is_ok());
+  SimulatedNode& old_leader = wait_for_leader();
+  old_leader.stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().end_faults();
+  const FilterId filter = filter_requests(FilterAction::Drop, RequestKind::Flush);
+  split_shard();
+  ASSERT_TRUE(execute_request(other_session, Request().get_field(upper_key_, "other")).is_ok());
+  get_network().remove_filter(filter);
+
+  EXPECT_EQ(execute_request(session_, Request(Consistency::Causal).get_field(upper_key_, "coins"))
+                .status.code,
+            ErrorCode::RolledBack);
+}
+
+TEST_F(SplitClientScenario, ReadOfChildAwaitsIndeterminateWriteToParent) {
+  start_with_session();
+  const TestSession other_session{session_.client, session_.client->open_session()};
+  filter_requests(FilterAction::Drop, RequestKind::CausalWrite);
+  filter_requests(FilterAction::Drop, RequestKind::Cancel);
+  ASSERT_EQ(
+      execute_request(session_, make_addition(upper_key_, Consistency::Causal).set_timeout(50ms))
+          .status.code,
+      ErrorCode::Indeterminate);
+  split_shard();
+  ASSERT_TRUE(execute_request(other_session, Request().get_field(upper_key_, "other")).is_ok());
+
+  EXPECT_THAT(
+      execute_request(
+          session_, Request(Consistency::Causal).get_field(upper_key_, "coins").set_timeout(100ms))
+          .status.message,
+      testing::HasSubstr("indeterminate write"));
+}
+
+TEST_F(SplitClientScenario, IdempotencyKeyOutlastsSplit) {
+  start_with_session();
+  std::vector<std::pair<TestSession, Request>> requests;
+  for (int number = 0; number < 8; ++number) {  // Their keys' records are in both halves.
+    Request request = make_addition(lower_key_).increment_field(upper_key_, "coins", 1);
+    request.set_idempotency_key(fmt::format("order:{}", number), 1h);
+    SimulatedClient* const client = open_session().client;
+    requests.emplace_back(TestSession{client, client->open_unrecorded_session()}, request);
+    if (number % 2 == 0) {
+      ASSERT_TRUE(execute_request(requests.back().first, request).is_ok());
+    }
+  }
+  split_shard();
+
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const Reply reply = execute_request(requests[index].first, requests[index].second);
+    EXPECT_EQ(reply.status.message, "");
+    EXPECT_EQ(reply.is_repeat, index % 2 == 0);
+  }
+  const Reply reply = execute_request(
+      requests[0].first,
+      Request(Consistency::Strong).get_field(lower_key_, "coins").get_field(upper_key_, "coins"));
+  EXPECT_EQ(reply.results.at(0).value, "8");
+  EXPECT_EQ(reply.results.at(1).value, "8");
+}
+
+TEST_F(SplitClientScenario, TransactionAbortsItsOtherPartAndRepeatsAtChild) {
+  options_.shard_count = 2;
+  start_with_session();
+  const std::string moved_key = find_key({middle_hash / 2, middle_hash - 1});
+  const Request trade = make_addition(moved_key).increment_field(upper_key_, "coins", 1);
+  ASSERT_TRUE(execute_request(session_, trade).is_ok());
+  run_for(100ms);
+  split_shard(first_shard, middle_hash / 2);
+
+  EXPECT_EQ(execute_request(session_, trade).status.message, "");
+  EXPECT_EQ(read_coins(moved_key), "2");
+  EXPECT_EQ(read_coins(upper_key_), "2");
+}
+
+TEST_F(SplitClientScenario, NodesCompleteTransactionWithChildAfterClientCrash) {
+  start_with_session();
+  split_shard();
+  filter_requests(FilterAction::Drop, RequestKind::CommitTransaction);
+  ASSERT_TRUE(
+      execute_request(session_, make_addition(lower_key_).increment_field(upper_key_, "coins", 1))
+          .is_ok());
+  session_.client->crash_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().end_faults();
+
+  EXPECT_EQ(read_coins(lower_key_), "1");
+  EXPECT_EQ(read_coins(upper_key_), "1");
+}
+
+TEST_F(SplitClientScenario, TransactionWithUnknownShardTakesNoLock) {
+  start_with_session();
+  split_shard();
+  int rewrite_count = 0;
+  rewrite_messages<ClientRequest>([&](ClientRequest& request) {
+    if (request.kind != RequestKind::Prepare || request.shard != first_shard ||
+        rewrite_count == 2 ||
+        std::ranges::count(request.transactions, child_shard, &TransactionId::decider) == 0) {
+      return false;
+    }
+    std::ranges::find(request.transactions, child_shard, &TransactionId::decider)->decider =
+        ShardId{9};
+    return ++rewrite_count > 0;
+  });
+  const auto refusal_count = count_messages<ClientReply>(
+      [](const Envelope&, const auto& reply) { return reply.kind == ReplyKind::UnknownShard; });
+
+  EXPECT_TRUE(
+      execute_request(session_, make_addition(lower_key_).increment_field(upper_key_, "coins", 1))
+          .is_ok());
+  EXPECT_EQ(*refusal_count, 2);
+  get_network().end_faults();
+}
+
+TEST_F(SplitClientScenario, PreviewThatSplitDividesHasNoEffect) {
+  start_with_session();
+  split_shard();
+  Request preview(Consistency::Strong);
+  preview.permit_reserved_keys().add_operation({OperationKind::Preview, lower_key_});
+  preview.add_operations(make_addition(lower_key_)).add_operations(make_addition(upper_key_));
+  const Reply reply =
+      execute_request({session_.client, session_.client->open_unrecorded_session()}, preview);
+
+  ASSERT_EQ(reply.status.message, "");
+  EXPECT_EQ(reply.results.at(2).value, "1");
+  EXPECT_EQ(read_coins(lower_key_), "absent");
+  EXPECT_EQ(read_coins(upper_key_), "absent");
+}
+
+TEST_F(SplitClientScenario, FenceReachesChildrenThatClientDoesNotKnow) {
+  start_with_session();
+  split_shard();
+  split_shard(child_shard, middle_hash / 2 * 3);
+  std::optional<FenceResult> result;
+  session_.client->fence_shards({first_shard}, 5s,
+                                [&](const FenceResult& value) { result = value; });
+  wait_until("the fence is answered", [&] { return result.has_value(); });
+
+  EXPECT_TRUE(result.value().status.is_ok());
+  for (const ShardId shard : {first_shard, child_shard, get_successor(child_shard)}) {
+    EXPECT_NE(wait_for_leader(shard).get_state(shard).get_committed().get_fence_index(), 0);
+  }
+}
+
+TEST_F(SplitClientScenario, ScanListsEachKeyOnceAcrossSplits) {
+  start_with_session();
+  std::multiset<std::string> expected_keys;
+  for (int number = 0; number < 60; ++number) {
+    const std::string& key = *expected_keys.insert(fmt::format("player:{}", number));
+    ASSERT_TRUE(execute_request(session_, make_addition(key)).is_ok());
+  }
+  std::multiset<std::string> keys;
+  std::optional<std::string> cursor = "";
+  for (int page_index = 0; cursor; ++page_index) {
+    // Each page has a new client, which knows at most the splits before it.
+    SimulatedClient* const client = open_session().client;
+    if (page_index == 1) {
+      split_shard();
+    } else if (page_index == 2) {
+      split_shard(first_shard, middle_hash / 2);
+    } else if (page_index == 4) {
+      split_shard(child_shard, middle_hash / 2 * 3);
+    }
+    const Reply reply = execute_request({client, client->open_unrecorded_session()},
+                                        Request().scan_keys("player:", *cursor, 5));
+    ASSERT_EQ(reply.status.message, "");
+    keys.insert(reply.results[0].elements.begin(), reply.results[0].elements.end());
+    cursor = reply.results[0].value;
+  }
+  EXPECT_EQ(split_count_, 3);
+  EXPECT_EQ(keys, expected_keys);
+}
+
+TEST_F(SplitClientScenario, ScanOfTagFollowsItToChild) {
+  start_with_session();
+  const std::string prefix = '{' + upper_key_ + '}';
+  for (const char* suffix : {"a", "b"}) {
+    ASSERT_TRUE(execute_request(session_, make_addition(prefix + suffix)).is_ok());
+  }
+  const TestSession session{session_.client, session_.client->open_unrecorded_session()};
+  const Reply first_page =
+      execute_request(session, Request(Consistency::Strong).scan_keys(prefix, "", 1));
+  split_shard();
+  const Reply second_page = execute_request(
+      session, Request().scan_keys(prefix, first_page.results.at(0).value.value(), 5));
+
+  EXPECT_THAT(second_page.results.at(0).elements, testing::ElementsAre(prefix + "b"));
+  EXPECT_EQ(second_page.results.at(0).value, std::nullopt);
+}
+
+TEST_F(SplitClientScenario, ClientOfPreviousReleaseIsRefusedAfterSplit) {
+  start_cluster();
+  rewrite_messages<Hello>([](Hello& hello) {
+    return hello.sender == NodeId::None && hello.placement_hash == 0 &&
+           std::exchange(hello.max_cluster_version, min_cluster_version) != min_cluster_version;
+  });
+  session_ = open_session();
+  ASSERT_TRUE(execute_request(session_, make_addition(lower_key_)).is_ok());
+  split_shard();
+
+  EXPECT_THAT(execute_request(session_, Request().get_field(lower_key_, "coins")).status.message,
+              testing::HasSubstr("upgrade that program to release 0.4.0"));
+}
+
+}  // namespace
+}  // namespace tandemkv::simulator
