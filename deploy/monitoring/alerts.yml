@@ -214,6 +214,38 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} is near --max-connections."
           runbook: "Look for a client that leaks connections, raise `--max-connections`, or add a gateway."
+      - alert: TandemKVArchiveBehind
+        expr: >-
+          min by (cluster) (tandemkv_archive_recovery_point_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive lacks the writes of the last {{ $value | humanizeDuration }}."
+          runbook: "Read the logs of the archivers, and start any part that is missing. After a start or a gap, it ends once `archive_shards_without_base` is 0."
+      - alert: TandemKVArchiverDown
+        expr: >-
+          up{job="tandemkv-archive"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Archiver {{ $labels.instance }} does not answer."
+          runbook: "Read the log of the archiver, and start it before the nodes' history ends. Unless its part has a spare, the archive does not advance."
+      - alert: TandemKVArchiveGap
+        expr: >-
+          increase(tandemkv_archive_gaps_total[1h]) > 0
+          or tandemkv_archive_shards_without_base > 0 and tandemkv_archive_last_cut > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Archiver {{ $labels.instance }} has missed entries, so a period is not restorable."
+          runbook: "It takes new bases by itself. Raise `history_bytes`, or add parts if the archivers cannot keep up."
+      - alert: TandemKVArchiveBaseOverdue
+        expr: >-
+          tandemkv_archive_oldest_base_seconds > 2 * tandemkv_archive_base_interval_seconds
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Archiver {{ $labels.instance }} has no recent base of some shard."
+          runbook: "Read the log of the archiver. Without new bases, restores take longer and nothing is pruned."
       - alert: TandemKVClientRequestsFail
         expr: >-
           sum by (cluster, instance) (rate(tandemkv_client_errors_total{code=~"unavailable|indeterminate|overloaded|unauthorized"}[1m])) > 0

@@ -10,6 +10,7 @@ namespace {
 
 struct TargetOptions {
   std::vector<std::string> gateway_addresses;
+  std::vector<std::string> archiver_addresses;
   std::filesystem::path output_path;
 };
 
@@ -57,11 +58,14 @@ Status write_targets(AdminClient& admin, const TargetOptions& options) {
     add_target(*address,
                {{"job", "tandemkv"}, {"node", fmt::format("{}", node.id)}, {"zone", node.zone}});
   }
-  for (const std::string& address : options.gateway_addresses) {
-    if (const Result<HostPort> parts = parse_address(address); !parts.is_ok()) {
-      return parts.get_status();
+  for (const auto& [job, addresses] : {std::pair{"tandemkv-gateway", &options.gateway_addresses},
+                                       {"tandemkv-archive", &options.archiver_addresses}}) {
+    for (const std::string& address : *addresses) {
+      if (const Result<HostPort> parts = parse_address(address); !parts.is_ok()) {
+        return parts.get_status();
+      }
+      add_target(address, {{"job", job}});
     }
-    add_target(address, {{"job", "tandemkv-gateway"}});
   }
   const std::string text = groups.dump(2) + '\n';
   if (!options.output_path.empty()) {
@@ -81,6 +85,10 @@ void add_metrics_targets_command(CLI::App& program) {
   command
       .add_option("--gateway", options->gateway_addresses,
                   "The --metrics-address of a gateway (repeatable)")
+      ->type_name("HOST:PORT");
+  command
+      .add_option("--archiver", options->archiver_addresses,
+                  "The --metrics-address of an archiver (repeatable)")
       ->type_name("HOST:PORT");
   command
       .add_option("--output", options->output_path,

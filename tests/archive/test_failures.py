@@ -10,7 +10,8 @@ import pytest
 import tandemkv
 from tandemkv import Request
 
-from archive_support import Archive, format_time, parse_cuts, wait_for_condition
+from archive_support import Archive, wait_for_condition
+from archive_times import format_time, parse_cuts
 from cluster_fixtures import BIN_DIRECTORY, run_cluster
 
 

@@ -10,7 +10,8 @@ import pytest
 import tandemkv
 from tandemkv import Range, Request
 
-from archive_support import SECRET_KEY, Archive, format_time, parse_cuts, run_minio
+from archive_support import SECRET_KEY, Archive, run_minio
+from archive_times import format_time, parse_cuts
 from cluster_fixtures import run_cluster
 from trade_ledger import TradeLedger
 

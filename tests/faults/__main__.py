@@ -21,7 +21,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--bin-directory", type=Path, default=Path("build/bin"))
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the traffic")
     parser.add_argument("--duration", type=float, default=30, help="seconds of load per scenario")
-    parser.add_argument("--trials", type=int, default=20, help="failovers per failover scenario")
+    parser.add_argument("--trials", type=int, default=20,
+                        help="failovers per failover scenario, and restores of an archive")
     parser.add_argument("--rate", type=int, default=5000, help="operations per second")
     parser.add_argument("--sessions", type=int, default=2000)
     parser.add_argument("--peak-rate", type=int, default=0,

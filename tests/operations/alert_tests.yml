@@ -144,3 +144,25 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="TandemKVClientRequestsFail", instance="1"}', value: 1}
+  - name: one archive is current, and another has a gap, an overdue base and a stopped part
+    interval: 1m
+    input_series:
+      - {series: 'tandemkv_archive_recovery_point_seconds{cluster="current", instance="1"}', values: "2x20"}
+      - {series: 'tandemkv_archive_gaps_total{cluster="current", instance="1"}', values: "0x20"}
+      - {series: 'tandemkv_archive_oldest_base_seconds{cluster="current", instance="1"}', values: "90000x20"}
+      - {series: 'tandemkv_archive_base_interval_seconds{cluster="current", instance="1"}', values: "86400x20"}
+      - {series: 'tandemkv_archive_recovery_point_seconds{cluster="game", instance="2"}', values: "2+60x20"}
+      - {series: 'tandemkv_archive_gaps_total{cluster="game", instance="2"}', values: "0x5 1x15"}
+      - {series: 'tandemkv_archive_oldest_base_seconds{cluster="game", instance="2"}', values: "180000x20"}
+      - {series: 'tandemkv_archive_base_interval_seconds{cluster="game", instance="2"}', values: "86400x20"}
+      - {series: 'tandemkv_archive_shards_without_base{cluster="game", instance="3"}', values: "1x20"}
+      - {series: 'tandemkv_archive_last_cut{cluster="game", instance="3"}', values: "500x20"}
+      - {series: 'up{cluster="game", instance="4", job="tandemkv-archive"}', values: "0x20"}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TandemKVArchiveBehind", cluster="game"}', value: 1}
+          - {labels: '{alertname="TandemKVArchiveGap", cluster="game"}', value: 2}
+          - {labels: '{alertname="TandemKVArchiveBaseOverdue", cluster="game"}', value: 1}
+          - {labels: '{alertname="TandemKVArchiverDown", cluster="game"}', value: 1}

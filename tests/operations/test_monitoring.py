@@ -13,6 +13,7 @@ import urllib.parse
 import pytest
 import redis
 
+from archive_support import Archive
 from cluster_fixtures import SOURCE_DIRECTORY, Cluster, reserve_ports
 from operations_support import (
     connect_redis, fetch_metrics, fetch_page, parse_metrics, restart_with_disk_faults,
@@ -52,6 +53,16 @@ def cluster(tmp_path):
         cluster.signal_nodes(signal.SIGKILL)
 
 
+@pytest.fixture
+def archiver(cluster, tmp_path):
+    """The metrics address of one that has a cut."""
+    address = f"127.0.0.1:{reserve_ports(1)}"
+    with Archive(cluster, tmp_path) as archive:
+        archive.start_archiver("--metrics-address", address)
+        archive.wait_for_new_cut()
+        yield address
+
+
 def list_targets(cluster):
     return [group["targets"][0]
             for group in json.loads(cluster.run_client_command("metrics-targets"))]
@@ -68,10 +79,10 @@ def test_targets_are_at_the_addresses_of_the_machines(cluster):
         assert f'tandemkv_build_info{{version="{version}"' in fetch_page(target, "/metrics")[1]
 
 
-def test_rules_and_dashboard_use_existing_metrics_and_the_manual_has_them_all(cluster):
+def test_rules_and_dashboard_use_existing_metrics_and_the_manual_has_them_all(cluster, archiver):
     with start_monitored_gateway(cluster) as gateway:
         names = {sample.split("{")[0]
-                 for address in (list_targets(cluster)[0], gateway.metrics_address)
+                 for address in (list_targets(cluster)[0], gateway.metrics_address, archiver)
                  for sample in fetch_metrics(address)}
     for name in ("alerts.yml", "grafana-dashboard.json"):
         references = set(re.findall(r"tandemkv_(\w+)", (MONITORING_DIRECTORY / name).read_text()))
@@ -79,6 +90,17 @@ def test_rules_and_dashboard_use_existing_metrics_and_the_manual_has_them_all(cl
     manual = (SOURCE_DIRECTORY / "docs" / "monitoring.md").read_text()
     families = {re.sub(r"(?<=_seconds)_(bucket|sum|count)$", "", name) for name in names}
     assert families - set(re.findall(r"`(\w+)", manual)) == set()
+
+
+def test_recovery_point_is_the_age_of_the_last_cut(cluster, archiver):
+    group = json.loads(cluster.run_client_command("metrics-targets", "--archiver", archiver))[-1]
+    assert (group["targets"], group["labels"]["job"]) == ([archiver], "tandemkv-archive")
+    metrics = fetch_metrics(archiver)
+    assert metrics["archive_last_cut"] > 0 and metrics["archive_shards_without_base"] == 0
+    cluster.signal_nodes(signal.SIGKILL, "[12]")
+    wait_until(lambda: fetch_metrics(archiver)["archive_recovery_point_seconds"] > 5)
+    cluster.start_nodes()
+    wait_until(lambda: fetch_metrics(archiver)["archive_recovery_point_seconds"] < 5)
 
 
 def test_every_alert_has_a_runbook_line():
@@ -138,9 +160,9 @@ def test_leaders_that_cannot_commit_report_unavailable_shards(cluster, tmp_path)
 
 
 @needs_prometheus
-def test_promtool_accepts_the_pages_and_the_rules(cluster):
+def test_promtool_accepts_the_pages_and_the_rules(cluster, archiver):
     with start_monitored_gateway(cluster) as gateway:
-        for address in (list_targets(cluster)[0], gateway.metrics_address):
+        for address in (list_targets(cluster)[0], gateway.metrics_address, archiver):
             subprocess.run(["promtool", "check", "metrics"], text=True, check=True,
                            input=fetch_page(address, "/metrics")[1])
     subprocess.run(["promtool", "test", "rules", "alert_tests.yml"], check=True,

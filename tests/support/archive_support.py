@@ -1,9 +1,7 @@
 """Archivers and object stores for tests."""
 
 import contextlib
-import datetime
 import os
-import re
 import shutil
 import subprocess
 import time
@@ -11,6 +9,7 @@ import urllib.request
 
 import pytest
 
+from archive_times import parse_cut_times, parse_cuts
 from cluster_fixtures import reserve_ports
 
 SECRET_KEY = "test/secret+value"
@@ -22,22 +21,6 @@ def wait_for_condition(condition, timeout_seconds=60):
         assert time.monotonic() < deadline, f"timeout_seconds={timeout_seconds} has passed"
         time.sleep(0.1)
     return result
-
-
-def format_time(seconds):
-    return datetime.datetime.fromtimestamp(seconds, datetime.UTC).isoformat(timespec="milliseconds")
-
-
-def parse_cuts(text):
-    """Returns the Unix time and the number of each cut that text names."""
-    return [(datetime.datetime.fromisoformat(time_text).timestamp(), int(number))
-            for time_text, number in re.findall(r"(\S+Z) \(cut:(\d+)\)", text)]
-
-
-def parse_cut_times(text):
-    """Returns the earliest and the latest time of the cut that a command has read."""
-    latest_time = parse_cuts(text)[0][0]
-    return latest_time - int(re.search(r"up to (\d+) ms apart", text)[1]) / 1000, latest_time
 
 
 @contextlib.contextmanager
