@@ -83,10 +83,8 @@ struct Settings {
   Duration pacing_interval = std::chrono::milliseconds(5);
   Duration poll_duration = std::chrono::microseconds(50);
   // Clients reach nodes over UDP where it passes. With 2,000 clients that saves a fifth of the
-  // packets and 11 to 14% of the nodes' CPU time.
-  // It wins on separate machines too, and is off only until all test suites pass with it. Turn it
-  // on for thousands of clients that each send few requests. See journal/network/datagram-path.md.
-  bool datagram_clients = false;
+  // packets and 11 to 14% of the nodes' CPU time (journal/network/datagram-path.md).
+  bool datagram_clients = true;
   std::size_t slice_cell_count = 1024;  // Scales all slices of large work. Only tests change it.
 
   // With its versions and its completion, a small entry takes about a third of a KiB.

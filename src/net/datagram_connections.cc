@@ -67,10 +67,11 @@ ConnectionId DatagramConnections::open_connection(const std::string& address, No
       });
 }
 
+// A ticket precedes the node's first frame. A node of 0.3.3, or one without X25519, issues none.
 bool DatagramConnections::is_ticket_expected() const {
-  return loop_.get_time() < ticket_deadline_ &&
-         connections_.find_connection(ticket_connection_) != nullptr &&
-         authenticator_->lacks_ticket();
+  const TcpConnection* const connection = connections_.find_connection(ticket_connection_);
+  return loop_.get_time() < ticket_deadline_ && connection != nullptr &&
+         !connection->has_delivered_input && authenticator_->lacks_ticket();
 }
 
 void DatagramConnections::resume_waiting_connections() {

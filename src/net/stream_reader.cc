@@ -186,6 +186,7 @@ void StreamReader::deliver_input(TcpConnection& connection, ByteBuffer& input) {
   std::size_t consumed_bytes = 0;
   if (!input.is_empty() && connection.is_readable()) {
     connection.message_bytes = 0;
+    connection.has_delivered_input = true;
     consumed_bytes = connection.handler->handle_input(id, input.get_view());
   }
   if (connections_.find_connection(id) == nullptr) {

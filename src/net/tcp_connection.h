@@ -128,6 +128,7 @@ struct TcpConnection {
   bool has_deferred_input = false;  // input is to be delivered again once it is readable.
   bool has_input_ended = false;     // The other side has sent a FIN or a TLS close_notify.
   bool is_reset = false;            // See StreamHandler::handle_reset.
+  bool has_delivered_input = false;
   bool is_in_batch_queue = false;
   bool has_new_item = false;  // This iteration has added output that a request waits for.
   std::uint32_t watched_events = 0;

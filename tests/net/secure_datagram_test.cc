@@ -125,6 +125,16 @@ TEST_F(SecureDatagramTest, OnlyTheFirstConnectionOfAClientUsesTcpAndAllHaveItsRi
   }
 }
 
+TEST_F(SecureDatagramTest, ConnectionsStopWaitingWhenTheFirstReplyComesWithoutTicket) {
+  client_.emplace(loop_, load_role(Role::Peer)).enable_datagrams();  // A peer gets no ticket.
+  for (int count = 0; count < 3; ++count) {
+    send_payload(*client_, client_->open_client_connection(address_, NodeId{1}, client_handler_),
+                 "request");
+  }
+  ASSERT_TRUE(run_until(loop_, [&] { return !client_handler_.frames.empty(); }));
+  EXPECT_EQ(get_metric(*client_, "fallbacks_total"), 3);
+}
+
 TEST_F(SecureDatagramTest, OperatorUsesTcp) {
   connect_client(load_role(Role::Operator), 3);
   EXPECT_EQ(client_handler_.frames.size(), 3);

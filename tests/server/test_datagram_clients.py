@@ -10,10 +10,10 @@ import tandemkv
 from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, run_cluster
 
 
-@pytest.mark.parametrize("is_enabled", [True, False])
-def test_clients_follow_the_setting_from_the_file_and_from_a_node(is_enabled):
-    setting = f"settings.datagram_clients={str(is_enabled).lower()}"
-    with run_cluster("--nodes", "1", "--shards", "1", "--set", setting) as cluster:
+@pytest.mark.parametrize(("options", "is_enabled"), [
+    ([], True), (["--set", "settings.datagram_clients=false"], False)])
+def test_clients_follow_the_setting_from_the_file_and_from_a_node(options, is_enabled):
+    with run_cluster("--nodes", "1", "--shards", "1", *options) as cluster:
         address = tomllib.loads(cluster.config_path.read_text())["nodes"][0]["address"]
         for location in (str(cluster.config_path), address):
             with tandemkv.Client(location) as client:
