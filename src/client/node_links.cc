@@ -17,6 +17,8 @@ constexpr Duration max_silence_timeout = milliseconds(64000);
 constexpr std::size_t max_responsive_queued_bytes = std::size_t{4} << 20;
 // A quarter of the latency that the causal path allows. A packet costs a node a fiftieth of it.
 constexpr Duration short_wait{250};
+// T4: a tenth of the default age at which a leader asks the participants itself.
+constexpr Duration max_discard_delay = milliseconds(200);
 constexpr Duration min_silence = milliseconds(250);
 // A failed connection says nothing about the node for longer than this.
 constexpr Duration max_failure_age = UnreachableNode::repeat_interval + max_reconnect_delay;
@@ -43,6 +45,9 @@ NodeLink& NodeLinks::add_node(NodeId node, const std::string& address) {
     link->node = node;
     link->silence_timeout = initial_silence_timeout;
     link->silence_timer.callback = [this, added_link = link] { check_silence(*added_link); };
+    link->deferral_timer.callback = [this, added_link = link] {
+      send_deferred_frames(*added_link);
+    };
   }
   if (!address.empty() && address != link->address) {
     (link->address.empty() ? link->address : link->alternate_address) = address;
@@ -115,6 +120,17 @@ bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
 }
 
 void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
+  // Nobody waits for it, and by itself it would take a packet and an acknowledgement.
+  if (request.kind == RequestKind::DiscardResults) {
+    append_frame(link.deferred_frames, request);
+    if (!link.deferral_timer.is_linked()) {
+      context_.timers.schedule_at(link.deferral_timer, context_.get_time() + max_discard_delay);
+    }
+    return;
+  }
+  if (link.deferral_timer.is_linked()) {
+    send_deferred_frames(link);
+  }
   // BatchTimer would take a decision and the caller's next request for concurrent requests.
   if (has_concurrent_requests_ || short_wait_credit_ > 0) {
     transport_->send_message(link.connection, request);
@@ -123,6 +139,18 @@ void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
   }
   if (has_reply(request.kind)) {
     expect_answer(link);
+  }
+}
+
+// They may belong to an earlier connection, which is harmless, since a discard is idempotent.
+void NodeLinks::send_deferred_frames(NodeLink& link) {
+  link.deferral_timer.unlink();
+  const ByteBuffer frames = std::exchange(link.deferred_frames, {});
+  if (link.connection == ConnectionId::None) {
+    return;
+  }
+  if (ByteBuffer* const output = transport_->get_output(link.connection)) {
+    output->append_bytes(frames.get_view());
   }
 }
 

@@ -40,6 +40,8 @@ struct NodeLink {
   Instant handshake_time;  // When a long handshake was last seen to run. That is no silence.
   Duration silence_timeout{};
   QueuedTimer silence_timer;
+  ByteBuffer deferred_frames;  // They accompany the next request, or leave at deferral_timer.
+  QueuedTimer deferral_timer;
   InputQueueGauge input_queue;
   RoundTripMedian round_trip;  // Of causal requests, with their wait for a batch.
   Instant round_trip_time;     // Of its last sample.
@@ -106,6 +108,7 @@ class NodeLinks final : private TransportHandler {
   void handle_close(ConnectionId connection, const Status& reason) override;
 
   void disconnect_link(NodeLink& link);
+  void send_deferred_frames(NodeLink& link);
   void expect_answer(NodeLink& link);
   void check_silence(NodeLink& link);
   void close_link(NodeLink& link, const Status& reason, bool is_refused);

@@ -136,8 +136,11 @@ void RequestBatch::run_requests() {
   environment_.clock.refresh_time();  // X7: the time of a request follows its submission.
   prefetch_state(items);
   for (const DecodedRequest& item : items) {
-    environment_.commit_notices.send_with_reply(
-        item.connection, std::bind_front(&ReplicaSet::send_commit_notice, &replicas_));
+    // Other replies follow a sync or a commit, so the notices would take a packet of their own.
+    if (is_causal(item.request.kind)) {
+      environment_.commit_notices.send_with_reply(
+          item.connection, std::bind_front(&ReplicaSet::send_commit_notice, &replicas_));
+    }
   }
   for (const DecodedRequest& item : items) {
     run_request(item);

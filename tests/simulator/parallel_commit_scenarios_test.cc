@@ -186,6 +186,23 @@ TEST_F(ParallelCommitScenario, ReportsNoFalseConditionWhileDependencyCanBeLost) 
             ErrorCode::Unavailable);
 }
 
+TEST_F(ParallelCommitScenario, CommitNoticeWaitsForARequestThatIsAnsweredAtOnce) {
+  start_trader();
+  run_for(1s);
+  int notice_count = 0;
+  filter_messages<CommitNotice>(FilterAction::Drop, [&](const Envelope&, const auto&) {
+    ++notice_count;
+    return false;
+  });
+  ASSERT_TRUE(execute_request(trader_, make_set(Causal, "position", "market")).is_ok());
+  run_for(50ms);
+
+  ASSERT_TRUE(execute_request(trader_, make_trade()).is_ok());
+  EXPECT_EQ(notice_count, 0);
+  ASSERT_TRUE(execute_request(trader_, make_get(Causal, "position")).is_ok());
+  EXPECT_EQ(notice_count, 1);
+}
+
 TEST_F(ParallelCommitScenario, ReadsOwnTradeThatCarriedCommittedDependency) {
   start_trader();
   filter_messages<CommitNotice>(FilterAction::Drop,

@@ -29,7 +29,7 @@ class CommitNotices {
   // Has no effect if the connection is closed.
   void add_write(ConnectionId connection, ShardId shard, Position position);
 
-  // Call for each request, so that notices share the packet of its reply.
+  // Call for each causal request, so that notices share the packet of its reply.
   void send_with_reply(ConnectionId connection, Sender sender);
   // Call once per tick. Serves the connections that have been idle for commit_notice_delay.
   void send_to_idle_connections(Sender sender);

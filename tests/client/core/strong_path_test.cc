@@ -247,13 +247,26 @@ TEST_F(TransactionTest, DiscardsResultOnlyAfterEveryParticipantHasCommitted) {
   EXPECT_EQ(get_code(reply), ErrorCode::Ok);
   const std::vector<ReceivedRequest> decisions = take_requests(RequestKind::CommitTransaction);
   send_reply(decisions.at(0), {.kind = ReplyKind::Committed});
-  advance_time(50ms);
+  advance_time(250ms);
   EXPECT_THAT(take_requests(RequestKind::DiscardResults), IsEmpty());
   send_reply(decisions.at(1), {.kind = ReplyKind::Committed, .epoch = Epoch{8}});
-  advance_time(50ms);
+  advance_time(250ms);
   const ReceivedRequest discard = take_request(RequestKind::DiscardResults);
   EXPECT_EQ(discard.transactions.at(0).request, decider_part.id);
   EXPECT_EQ(discard.epoch, Epoch{8});
+}
+
+TEST_F(TransactionTest, DiscardAccompaniesTheNextRequestToItsNode) {
+  send_reply(prepare_transaction(), {.kind = ReplyKind::Committed});
+  for (const ReceivedRequest& decision : take_requests(RequestKind::CommitTransaction)) {
+    send_reply(decision, {.kind = ReplyKind::Committed});
+  }
+  advance_time(100ms);
+  EXPECT_THAT(take_requests(RequestKind::DiscardResults), IsEmpty());
+
+  submit_request(Request(Consistency::Causal).get_field(make_key(2), "coins"));
+
+  EXPECT_EQ(take_requests(RequestKind::DiscardResults).size(), 1);
 }
 
 TEST_F(TransactionTest, AbortsAndRetriesConflictUnderNewId) {
