@@ -83,6 +83,17 @@ The first profile had 6% of the cores in cache misses on a stream's slot, connec
 With 3% of the UDP packets lost at an MTU of 1,500, and with all of them lost, no request failed (`lossy_datagrams`, `blocked_datagrams`). Four crashes of a leader, with ICMP, made a shard
 unavailable for at most 36 ms.
 
+## The default
+
+It became the default after it had won [on separate machines](../measurement/where-the-time-goes.md#tcp-against-datagrams-540f3209). The process tests needed no change: a TCP proxy or relay has no UDP port, so the ICMP error sends the client to TCP at once.
+
+| Case | Behavior |
+|---|---|
+| A cluster that 0.3.3 created | The setting is not stored, and its files lack the key, so each node listens on UDP from its upgrade on |
+| A new client and an old node | The Open is refused, or times out after 300 ms where ICMP is filtered. That connection stays on TCP |
+| The same with credentials | An old node issues no ticket. The client's other connections waited 500 ms for one, at its start and after each restart of that node. They now stop waiting at the node's first frame |
+| A firewall that drops UDP | The first connections take 300 ms longer, and those of the next minute use TCP at once |
+
 ## Not built
 
 - `UDP_GRO`. It needs a buffer of 64 KiB for each packet of a batch, and long values are rare or move to TCP.
