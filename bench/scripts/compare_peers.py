@@ -13,6 +13,7 @@ import math
 import os
 import sys
 import tempfile
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -25,7 +26,9 @@ START_RATES = {"tandemkv": 100_000, "valkey-durable": 25_000, "valkey-async": 10
 CLIENT_COUNTS = {"multiplexed": 1, "fan-in": 2000}
 MIN_RATE = 2000
 MIN_COMPLETED_SHARE = 0.97
-BISECTION_COUNT = 2
+BISECTION_COUNT = 3
+# Asynchronous replicas have the lowest priority. Beyond this lag, they would be falling behind.
+MAX_REPLICA_LAG_SECONDS = 0.25
 
 
 @dataclass
@@ -55,16 +58,27 @@ def run_contender(contender: Contender, rate: int, seconds: float, options: argp
                   arguments: list[str]) -> harness.Report:
     """Runs on new servers, while no other system has a process."""
     cores = sorted(os.sched_getaffinity(0))
+    lag_seconds = 0.0
+
+    def sample_lag() -> None:
+        nonlocal lag_seconds
+        if contender.system_name == "valkey-async":
+            time.sleep(0.8 * seconds)
+            lag_seconds = peer_servers.measure_valkey_lag(options.base_port, options.nodes)
+
     with contextlib.ExitStack() as stack:
-        with harness.restrict_cores(cores[:options.server_cores]):
+        # The servers get the last cores, and with them the interrupts of a disk with one queue.
+        with harness.restrict_cores(cores[-options.server_cores:]):
             command = start_system(contender.system_name, options, stack)
-        with harness.restrict_cores(cores[options.server_cores:]):
+        with harness.restrict_cores(cores[:-options.server_cores]):
             report = harness.run_benchmark([
                 *command, "--workload", harness.WORKLOAD_DIRECTORY / "single_record.toml",
-                f"--set=client_count={CLIENT_COUNTS[contender.shape_name]}", *arguments,
-                "--rate", rate, "--duration", seconds])
-    print(f"{contender.system_name:15}{contender.shape_name:12}{harness.format_summary(report)}",
-          file=sys.stderr)
+                f"--set=client_count={CLIENT_COUNTS[contender.shape_name]}",
+                "--first-core", cores[0], *arguments,
+                "--rate", rate, "--duration", seconds], {"": sample_lag})
+    report["replica_lag_seconds"] = lag_seconds
+    print(f"{contender.system_name:15}{contender.shape_name:12}{harness.format_summary(report)}"
+          + (f"  replica lag {1000 * lag_seconds:.0f} ms" if lag_seconds else ""), file=sys.stderr)
     return report
 
 
@@ -72,6 +86,7 @@ def holds_limits(report: harness.Report) -> bool:
     return (report["completed_ops_per_second"]
             >= MIN_COMPLETED_SHARE * report["offered_ops_per_second"]
             and report["failed_operation_count"] == 0
+            and report["replica_lag_seconds"] <= MAX_REPLICA_LAG_SECONDS
             and all(report[f"{path}_p99_us"] <= limit_us
                     for path, limit_us in harness.P99_LIMITS_US.items()))
 

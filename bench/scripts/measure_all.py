@@ -472,8 +472,7 @@ LONG_SECTIONS: dict[str, Callable[[Section], str]] = {
     "peak": measure_peak,
     "main_job_crash": measure_main_job_crash,
     "baseline": measure_baseline,
-    "peers_multiplexed": lambda section: measure_peers(
-        section, "multiplexed", "--set=submit_interval_us=1000"),
+    "peers_multiplexed": lambda section: measure_peers(section, "multiplexed"),
     "peers_fan_in": lambda section: measure_peers(section, "fan-in"),
 }
 SECTIONS = DEFAULT_SECTIONS | LONG_SECTIONS

@@ -8,6 +8,7 @@ import http.client
 import json
 import os
 import shutil
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Sequence
@@ -62,6 +63,15 @@ class ServerGroup:
         raise RuntimeError(f"{self.directory.name} did not serve within {START_TIMEOUT_SECONDS} s")
 
 
+def favor_primary(process_id: int, shard: int, is_primary: bool) -> None:
+    """Pins a primary to a core, as a TandemKV node pins its loop, and lets it preempt replicas."""
+    cores = sorted(os.sched_getaffinity(0))
+    if is_primary:
+        os.sched_setaffinity(process_id, [cores[shard % len(cores)]])
+    else:
+        os.sched_setscheduler(process_id, os.SCHED_IDLE, os.sched_param(0))
+
+
 def start_valkey(group: ServerGroup, is_durable: bool, shard_count: int) -> list[object]:
     # No snapshot or log rewrite runs, and no I/O thread polls, so requests get all the CPU time.
     settings = [
@@ -75,6 +85,8 @@ def start_valkey(group: ServerGroup, is_durable: bool, shard_count: int) -> list
         for index in range(REPLICA_COUNT):
             primary = ["--replicaof", "127.0.0.1", port] if index > 0 else []
             group.start_server("valkey-server", ["--port", port + index, *settings, *primary])
+            if not is_durable:  # A durable write waits for replicas.
+                favor_primary(group.processes[-1].pid, primary_ports.index(port), index == 0)
 
     def has_all_replicas(port: int) -> bool:
         information = harness.run_command(
@@ -87,6 +99,24 @@ def start_valkey(group: ServerGroup, is_durable: bool, shard_count: int) -> list
 
     return ["--system", "valkey", "--durable-replicas", REPLICA_COUNT // 2 if is_durable else 0,
             *group.wait_for_ports(find_primaries)]
+
+
+def measure_valkey_lag(base_port: int, shard_count: int) -> float:
+    """Returns the seconds until all replicas have a write that each primary receives now."""
+    start_time = time.monotonic()
+    with contextlib.ExitStack() as stack:
+        connections = [
+            stack.enter_context(socket.create_connection(
+                ("127.0.0.1", base_port + shard * REPLICA_COUNT), START_TIMEOUT_SECONDS))
+            for shard in range(shard_count)]
+        for connection in connections:
+            connection.sendall(f"SET lag-probe 1\r\nWAIT {REPLICA_COUNT - 1} 0\r\n".encode())
+        for connection in connections:
+            with connection.makefile() as replies:
+                lines = [replies.readline().strip() for _ in range(2)]
+            if lines != ["+OK", f":{REPLICA_COUNT - 1}"]:
+                raise RuntimeError(f"Valkey answered SET and WAIT with {lines}")
+    return time.monotonic() - start_time
 
 
 def start_etcd(group: ServerGroup) -> list[object]:

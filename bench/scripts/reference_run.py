@@ -12,11 +12,13 @@ import os
 import re
 import shutil
 import statistics
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import disk_control
+import echo_control
 import harness
 import monitored_cluster
 from machine_counters import Counters, subtract_counters
@@ -25,6 +27,8 @@ TOTAL_MEMORY_GIBIBYTES = 80
 MIN_FULL_RUN_SECONDS = 180
 MIN_FULL_RUN_CHECKPOINT_COUNT = 2
 MAX_GENERATOR_DELAY_P99_US = 200
+ECHO_PORT_OFFSET = 50
+ECHO_CLIENT_COUNT = 200
 # The defaults of each shape's options, and its arguments for tandemkv-bench. A generator thread
 # gets at most thread_rate operations per second, which keeps its delay low.
 SHAPES: dict[str, tuple[dict[str, int], list[str]]] = {
@@ -71,12 +75,15 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument(
         "--control-seconds", type=float, default=0,
         help="afterwards, runs plain writers with the same bytes and syncs for this long")
+    parser.add_argument(
+        "--echo-rate", type=int, default=0,
+        help="messages per second to plain echo servers beside the run, on cores of their own")
     return parser
 
 
-def parse_options() -> tuple[argparse.Namespace, list[str]]:
+def parse_options(arguments: Sequence[str]) -> tuple[argparse.Namespace, list[str]]:
     parser = create_parser()
-    modes = parser.parse_known_args()[0]
+    modes = parser.parse_known_args(arguments)[0]
     defaults, shape_arguments = SHAPES[modes.shape]
     parser.set_defaults(**defaults)
     if modes.search_cores:
@@ -85,7 +92,7 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
         parser.set_defaults(duration=15, cluster_set=QUICK_SETTINGS)
     if modes.quick or modes.tmpfs:
         parser.set_defaults(temporary_directory=Path("/dev/shm"), wal_delay_us=250, rest_seconds=0)
-    options, benchmark_arguments = parser.parse_known_args()
+    options, benchmark_arguments = parser.parse_known_args(arguments)
     for core_count in options.search_cores or [options.server_cores]:
         if not 0 < core_count < len(os.sched_getaffinity(0)):
             parser.error(f"{core_count} server cores must be positive, and leave a core for the"
@@ -95,6 +102,8 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
                      f" {monitored_cluster.WAL_STALL_PERIOD_MS}")
     if options.search_steps < 2 or not 0 < options.search_rates[0] < options.search_rates[1]:
         parser.error("a search needs at least 2 --search-steps, and ascending --search-rates")
+    if options.echo_rate < 0:
+        parser.error(f"--echo-rate={options.echo_rate} must not be negative")
     options.cluster_set.insert(
         0, f"settings.memory_bytes={TOTAL_MEMORY_GIBIBYTES * 1024 // options.nodes}MiB")
     return options, shape_arguments + benchmark_arguments
@@ -140,7 +149,8 @@ def count_checkpoints(usage: Counters) -> float:
 def format_machine(report: harness.Report, usage: Counters) -> str:
     return (f"steal {usage['steal_seconds'] / usage['seconds']:.2f} cores;"
             f" generator {report['client_cpu_seconds'] / report['duration_seconds']:.1f} cores,"
-            f" delay p99 {report['generator_delay_p99_us']} us")
+            f" delay p99 {report['generator_delay_p99_us']} us"
+            + (f"; echo p99 {usage['echo_p99_us']:.0f} us" if "echo_p99_us" in usage else ""))
 
 
 def print_intervals(report: harness.Report) -> None:
@@ -177,6 +187,37 @@ def start_confined_cluster(options: argparse.Namespace,
                 yield cluster, server_cores
 
 
+def start_echo_control(options: argparse.Namespace, free_cores: Sequence[int],
+                       seconds: float) -> contextlib.AbstractContextManager[echo_control.EchoLoad]:
+    first_port = options.base_port + ECHO_PORT_OFFSET
+    return echo_control.start_echo_load(
+        options.bin_directory,
+        range(first_port, first_port + echo_control.count_probes(options.echo_rate)), free_cores,
+        options.echo_rate, ECHO_CLIENT_COUNT, max(int(seconds) - 2, 1))
+
+
+def count_generator_threads(options: argparse.Namespace, max_rate: int) -> int:
+    free_core_count = (len(os.sched_getaffinity(0))
+                       - 2 * echo_control.count_probes(options.echo_rate))
+    return int(options.threads
+               or max(min(math.ceil(max_rate / options.thread_rate), free_core_count), 1))
+
+
+def create_benchmark_command(cluster: harness.LocalCluster, max_rate: int, seconds: float,
+                             arguments: Sequence[object]) -> list[object]:
+    options = cluster.options
+    return [*cluster.get_benchmark_command(), "--workload", options.workload, "--run-id=main",
+            "--duration", seconds, "--first-core", min(os.sched_getaffinity(0)),
+            "--threads", count_generator_threads(options, max_rate), *arguments]
+
+
+def record_profile(options: argparse.Namespace, server_cores: list[int], seconds: float) -> None:
+    if options.profile:
+        harness.run_command([
+            "perf", "record", "-g", "-e", "cpu-clock", "-F", 2000, "-o", options.profile,
+            "-C", ",".join(map(str, server_cores)), "sleep", max(seconds - 2, 1)])
+
+
 def run_workload(cluster: harness.LocalCluster, server_cores: list[int], max_rate: int,
                  seconds: float, arguments: Sequence[object]) -> tuple[harness.Report, Counters]:
     """Returns the report, and the growth of the counters during the measured window."""
@@ -185,20 +226,20 @@ def run_workload(cluster: harness.LocalCluster, server_cores: list[int], max_rat
 
     def sample_window() -> None:
         samples.append(monitored_cluster.read_counters(cluster, server_cores))
-        if options.profile:
-            harness.run_command([
-                "perf", "record", "-g", "-e", "cpu-clock", "-F", 2000, "-o", options.profile,
-                "-C", ",".join(map(str, server_cores)), "sleep", max(seconds - 2, 1)])
-        time.sleep(max(samples[0]["seconds"] + seconds - time.monotonic(), 0))
-        samples.append(monitored_cluster.read_counters(cluster, server_cores))
+        free_cores = sorted(os.sched_getaffinity(0))[count_generator_threads(options, max_rate):]
+        with (start_echo_control(options, free_cores, seconds) if options.echo_rate
+              else contextlib.nullcontext()) as echo_load:
+            record_profile(options, server_cores, seconds)
+            time.sleep(max(samples[0]["seconds"] + seconds - time.monotonic(), 0))
+            samples.append(monitored_cluster.read_counters(cluster, server_cores))
+            if echo_load:
+                echo = echo_load.wait_for_result()
+                samples[1]["echo_p99_us"] = echo.worst_p99_us
+                samples[1]["packets"] -= 2 * echo.message_count
         samples[1]["backlog_ratio"] = max(metrics["checkpoint_backlog_ratio"]
                                           for metrics in monitored_cluster.read_metrics(cluster))
 
-    cores = sorted(os.sched_getaffinity(0))
-    thread_count = options.threads or min(math.ceil(max_rate / options.thread_rate), len(cores))
-    command = [*cluster.get_benchmark_command(), "--workload", options.workload, "--run-id=main",
-               "--duration", seconds, "--first-core", cores[0], "--threads", thread_count,
-               *arguments]
+    command = create_benchmark_command(cluster, max_rate, seconds, arguments)
     harness.run_command([*command, "--stages=load"])
     monitored_cluster.complete_checkpoints(cluster)
     if options.kill_node:
@@ -270,7 +311,7 @@ def search_rate(options: argparse.Namespace, core_count: int, arguments: Sequenc
 
 
 def main() -> int:
-    options, arguments = parse_options()
+    options, arguments = parse_options(sys.argv[1:])
     print(f"{options.shape}, {Path(options.workload).name}, {options.nodes} nodes"
           + (", TLS" if options.tls else "")
           + (f", data in {options.temporary_directory}" if options.temporary_directory else "")

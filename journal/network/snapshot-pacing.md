@@ -20,7 +20,7 @@ While a window opens, each reply releases two chunks, so the first 4 MiB of a tr
 
 ## Measured
 
-`bench/scripts/time_rebuild.py drain --quick --shape dense --nodes 7 --server-cores 7 --rate 40000 --duration 12`, and `rebuild` with five nodes and cores: 40 shards, 2,000 clients, tmpfs with 250 µs per WAL write.
+`time_rebuild.py` (now `bench/scripts/time_faults.py`) ran as `drain --quick --shape dense --nodes 7 --server-cores 7 --rate 40000 --duration 12`, and `rebuild` with five nodes and cores: 40 shards, 2,000 clients, tmpfs with 250 µs per WAL write.
 Compilers kept the machine's other cores busy, so the p99 before the transfers varies twofold. The figures are the median and the ninth decile of the p99 per 100 ms, in ms, before → during the transfers. No request failed.
 
 | Procedure | Design | Seconds | Causal median | Strong median | Strong ninth decile |

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import shutil
+import signal
 import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -30,6 +32,11 @@ def test_checks_answers_and_counts_all_replicas(tmp_path):
         assert report["audited_record_count"] == 100
         assert report["paths"]["strong_write"]["count"] > 0
         assert report["resources"][-1]["server_count"] == 10
+
+        replica = group.processes[-1]
+        replica.send_signal(signal.SIGSTOP)
+        threading.Timer(0.4, replica.send_signal, [signal.SIGCONT]).start()
+        assert peer_servers.measure_valkey_lag(group.base_port, shard_count=2) >= 0.2
 
         with pytest.raises(RuntimeError, match="only set and get"):
             harness.run_benchmark([*command, harness.WORKLOAD_DIRECTORY / "peak.toml"])

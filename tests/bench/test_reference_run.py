@@ -38,3 +38,9 @@ def test_search_judges_each_rate(tmp_path):
     assert result.returncode == 1, result.stderr
     assert re.findall(r"(\d+)! ", result.stdout) == ["400", "800", "1600"]
     assert "no rate held the limits" in result.stdout
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="the echo control needs two cores")
+def test_reports_echo_control(tmp_path):
+    result = run_script(tmp_path, "--server-cores=1", "--rate=1000", "--echo-rate=100")
+    assert int(re.search(r"echo p99 (\d+) us", result.stdout)[1]) > 0, result.stderr
