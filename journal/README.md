@@ -135,6 +135,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [cost-of-fixes](measurement/cost-of-fixes.md): What the fixes after `7050c8d` and after 0.3.3 cost the main job
 - [reference-run](measurement/reference-run.md): The reference run's method, and the baseline of 0.3.3
 - [capacity](measurement/capacity.md): The dense shape's capacity on one disk, and what limits it
+- [other-targets](measurement/other-targets.md): Valkey at its best, the other shapes, and players beside each fault
 - [single-machine-limits](measurement/single-machine-limits.md): The roofline of one machine
 - [multi-machine](measurement/multi-machine.md): What separate machines showed
 - [rebuild-at-size](measurement/rebuild-at-size.md): What restarted and slowed a large rebuild, where disk space levels off, and why saves are refused
