@@ -48,6 +48,8 @@ class Backend {
                              const NotificationCallback& /*callback*/) {
     throw std::runtime_error("this target has no subscriptions");
   }
+  // True if a client has learned that a shard was split.
+  [[nodiscard]] virtual bool has_met_split() const { return false; }
   // A hint that the session will submit a request soon.
   virtual void prefetch_session(std::size_t /*session_index*/) const {}
 

@@ -22,6 +22,7 @@ class HistoryFile::RecordedBackend final : public Backend {
   }
 
   ~RecordedBackend() override {
+    record_split();
     backend_.reset();
     write_events();
   }
@@ -54,6 +55,12 @@ class HistoryFile::RecordedBackend final : public Backend {
   void poll_events(std::chrono::microseconds timeout) override {
     backend_->poll_events(timeout);
     if (recorder_.get_history().outcomes.size() >= events_per_write) {
+      // Also if this process is killed, the checker must know of a split. The test visits every
+      // client.
+      if (get_time() >= split_test_time_) {
+        split_test_time_ = get_time() + std::chrono::milliseconds(100);
+        record_split();
+      }
       write_events();
     }
   }
@@ -90,6 +97,14 @@ class HistoryFile::RecordedBackend final : public Backend {
     return {first_client_number_ + session_index % client_count_, session_index};
   }
 
+  void record_split() {
+    if (!has_recorded_split_ && backend_->has_met_split()) {
+      has_recorded_split_ = true;
+      const std::lock_guard lock(file_.stream_mutex_);
+      file_.stream_ << R"({"type":"split","time":)" << get_time().count() << "}\n";
+    }
+  }
+
   void write_events() {
     const std::string lines = checker::format_events(recorder_.take_history());
     const std::lock_guard lock(file_.stream_mutex_);
@@ -100,6 +115,8 @@ class HistoryFile::RecordedBackend final : public Backend {
   checker::HistoryRecorder recorder_;
   std::uint64_t first_client_number_;
   std::size_t client_count_;
+  bool has_recorded_split_ = false;
+  checker::Timestamp split_test_time_{};
   std::unique_ptr<Backend> backend_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/keys.h"
 #include "common/shard_table.h"
+#include "wire/key_scan.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -15,10 +16,7 @@ constexpr int bag_count = 6;
 RollbackWorkload::RollbackWorkload(SimulatedCluster& cluster,
                                    const std::vector<SimulatedClient*>& clients,
                                    Duration max_interval)
-    : cluster_(cluster),
-      random_(cluster.get_random()),
-      clients_(clients),
-      shard_keys_(ShardTable(cluster.get_config().shard_count).make_key_per_shard()) {
+    : cluster_(cluster), random_(cluster.get_random()), clients_(clients) {
   for (int index = 0; index < bag_count; ++index) {
     keys_.push_back(fmt::format("{}{}", bag_prefix, index));
   }
@@ -29,8 +27,15 @@ void RollbackWorkload::start_step() {
   check_item();
   SimulatedClient* const client = random_.draw_item(clients_);
   const std::int64_t lease_id = random_.draw_boolean(0.5) ? random_.draw_integer(1, INT32_MAX) : 0;
-  read_version(
-      std::make_shared<Rollback>(Rollback{client, client->open_unrecorded_session(), lease_id}), 0);
+  if (!client->get_process().is_running()) {
+    return;
+  }
+  const ShardTable& shards = client->get_core().get_shard_table();
+  std::vector<std::string> shard_keys = shards.make_key_per_shard();
+  std::erase(shard_keys, "");
+  read_version(std::make_shared<Rollback>(Rollback{client, client->open_unrecorded_session(),
+                                                   lease_id, shards, std::move(shard_keys)}),
+               0);
 }
 
 void RollbackWorkload::check_item() {
@@ -78,16 +83,17 @@ void RollbackWorkload::move_item(const std::string& source_key, std::int64_t mov
 // The client refuses this below cluster version 4, which ends the rollback as any error does.
 void RollbackWorkload::read_version(const std::shared_ptr<Rollback>& rollback,
                                     std::size_t shard_index) {
-  if (shard_index == shard_keys_.size()) {
+  if (shard_index == rollback->shard_keys.size()) {
     read_page(rollback, "");
     return;
   }
-  const std::string& key = shard_keys_[shard_index];
+  const std::string& key = rollback->shard_keys[shard_index];
   Request request;
   request.permit_reserved_keys().add_operation(
       {OperationKind::GetKeyPrefixVersion, key, bag_prefix, "5", rollback->lease_id});
   rollback->client->submit_request(rollback->session, request, [=, this](const Reply& reply) {
-    if (reply.is_ok() && is_active_) {
+    if (reply.is_ok() && is_active_ &&
+        is_prefix_version_of_table(reply.results.at(0).value.value(), rollback->shards)) {
       rollback->transaction.add_operation({OperationKind::RequireKeyPrefixVersion, key, bag_prefix,
                                            reply.results.at(0).value.value(), rollback->lease_id});
       read_version(rollback, shard_index + 1);

@@ -26,6 +26,8 @@ class RollbackWorkload {
     SimulatedClient* client = nullptr;
     SessionId session = 0;
     std::int64_t lease_id = 0;  // 0 in half of them, since a lease hides faults of the versions.
+    ShardTable shards;          // Of the client, at the start.
+    std::vector<std::string> shard_keys;  // Each selects one of them.
     Request transaction{Consistency::Strong};
   };
 
@@ -37,7 +39,6 @@ class RollbackWorkload {
   SimulatedCluster& cluster_;
   Random& random_;
   const std::vector<SimulatedClient*>& clients_;
-  const std::vector<std::string> shard_keys_;  // Each selects one shard.
   std::vector<std::string> keys_;
   bool has_item_ = false;  // A rollback has succeeded.
   bool is_active_ = true;

@@ -120,6 +120,27 @@ void SubscriptionWorkload::record_change_history(Duration timeout) {
   for (ShardId shard{}; to_integer(shard) < shard_count; shard = get_successor(shard)) {
     cursors.push_back({shard, cluster_.get_random().draw_index(2)});
   }
+  ShardTable table(shard_count);
+  std::map<ShardId, std::vector<SplitRecord>> children;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    for (const Replica* replica :
+         node.is_running() ? node.get_node().get_replicas() : std::vector<Replica*>()) {
+      const SplitState& split = replica->get_state().get_committed().get_split();
+      table.add_splits(split.split_hashes);
+      if (split.children.size() > children[replica->get_shard()].size()) {
+        children[replica->get_shard()] = split.children;
+      }
+    }
+  }
+  // A gap of a parent concerns a moved key only up to its split.
+  const auto find_last_index = [&](ShardId shard, std::string_view key) {
+    for (const SplitRecord& child : children[shard]) {
+      if (child.range.has_hash(get_key_hash(key))) {
+        return child.index;
+      }
+    }
+    return LogIndex{UINT64_MAX};
+  };
   ChangeFeed feed(
       {}, cursors, /*follows_log=*/false,
       [&](const LoggedWrite& write) {
@@ -129,8 +150,9 @@ void SubscriptionWorkload::record_change_history(Duration timeout) {
       },
       [&](ShardId shard, const HistoryGap& gap) {
         for (const std::string& key : keys_) {
-          if (get_key_shard(key, shard_count) == shard) {
-            record_notification({NotificationKind::Gap, key, gap.end_index - 1});
+          if (table.may_route_key(shard, key) && gap.first_index <= find_last_index(shard, key)) {
+            record_notification({NotificationKind::Gap, key,
+                                 std::min(gap.end_index - 1, find_last_index(shard, key))});
           }
         }
       });

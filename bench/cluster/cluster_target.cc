@@ -4,6 +4,7 @@
 
 #include "cluster/admin/admin_client.h"
 #include "cluster/discovery/cluster_locator.h"
+#include "common/shard_table.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -44,6 +45,11 @@ class ClusterBackend final : public Backend {
                      const NotificationCallback& callback) override {
     subscriptions_.push_back(
         clients_[session_index % clients_.size()].subscribe_key(key, callback));
+  }
+  [[nodiscard]] bool has_met_split() const override {
+    return std::ranges::any_of(clients_, [](const Client& client) {
+      return get_shard_table(client).get_split_count() > 0;
+    });
   }
   void prefetch_session(std::size_t session_index) const override {
     __builtin_prefetch(&sessions_[session_index]);

@@ -183,6 +183,8 @@ void parse_event(Json object, std::uint64_t file_index, History& history) {
          get_bytes(object, "key"),
          get_optional<std::uint64_t>(object, "index"),
          get_array(object, "changes", parse_change)});
+  } else if (type == "split") {
+    history.header.has_splits = true;
   } else if (type == "client_crash") {
     history.client_crashes.push_back({time, session.client});
   } else if (type == "majority_loss") {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/hash_range.h"
 #include "common/types.h"
 
 namespace tandemkv {
@@ -15,6 +16,8 @@ inline constexpr std::string_view backup_magic = "TandemKV backup ";
 inline constexpr std::string_view backup_version = "3\n";
 // Of a backup with BackupSummary::is_time_imprecise.
 inline constexpr std::string_view imprecise_backup_version = "4\n";
+// Of a backup with BackupSummary::split_hashes.
+inline constexpr std::string_view split_backup_version = "5\n";
 
 struct BackupSummary {
   std::string cluster_name;
@@ -23,13 +26,22 @@ struct BackupSummary {
   std::uint64_t operation_count = 0;
   ClusterId cluster_id = ClusterId::None;       // None in format version 1.
   std::vector<std::string> strong_only_fields;  // Empty in format version 1.
-  bool is_time_imprecise = false;  // creation_time_ms is only a lower bound of the cluster time.
+  bool is_time_imprecise = false;     // creation_time_ms is only a lower bound of the cluster time.
+  std::vector<KeyHash> split_hashes;  // As in ShardTable, at the cut.
 
+  [[nodiscard]] std::string_view get_format_version() const {
+    if (!split_hashes.empty()) {
+      return split_backup_version;
+    }
+    return is_time_imprecise ? imprecise_backup_version : backup_version;
+  }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cluster_name, self.creation_time_ms, self.record_count, self.operation_count);
     visit.visit_added(self.cluster_id);
     visit.visit_added(self.strong_only_fields);
-    visit.visit_added_if(self.is_time_imprecise, self.is_time_imprecise);
+    visit.visit_added_if(self.is_time_imprecise || !self.split_hashes.empty(),
+                         self.is_time_imprecise);
+    visit.visit_added_if(!self.split_hashes.empty(), self.split_hashes);
   }
 };
 
@@ -60,8 +72,8 @@ struct BackupBlock {
 
 // Follows the last block.
 struct BackupIndex {
-  std::string backup_id;  // The same in all parts.
-  std::uint32_t shard_count = 0;
+  std::string backup_id;          // The same in all parts.
+  std::uint32_t shard_count = 0;  // Of the founding shards.
   BackupPart part;
   std::vector<BackupBlock> blocks;
   BackupSummary summary;  // Its counts are those of this part.

@@ -63,14 +63,15 @@ Result<BackupReader::File> BackupReader::open_file(const std::filesystem::path& 
     }
     return File{path, {.backup_id = path, .shard_count = 1, .summary = *summary}, true};
   }
-  if (!header.ends_with(backup_version) && !header.ends_with(imprecise_backup_version)) {
+  if (!header.ends_with(backup_version) && !header.ends_with(imprecise_backup_version) &&
+      !header.ends_with(split_backup_version)) {
     return make_error(invalid,
-                      "{} has an unsupported format version; this program reads versions 1 to 4",
+                      "{} has an unsupported format version; this program reads versions 1 to 5",
                       path.string());
   }
   File file{path};
   if (!read_index(stream, file.index) ||
-      file.index.summary.is_time_imprecise != header.ends_with(imprecise_backup_version)) {
+      !header.ends_with(file.index.summary.get_format_version())) {
     return make_error(invalid, "{} is truncated or corrupt: it does not end with a valid index",
                       path.string());
   }
@@ -107,6 +108,10 @@ Result<BackupReader> BackupReader::open_files(const std::vector<std::filesystem:
     reader.files_.push_back(std::move(*file));
   }
   reader.shard_table_ = ShardTable(reader.files_.front().index.shard_count);
+  if (!reader.shard_table_.add_splits(reader.summary_.split_hashes)) {
+    return make_error(invalid, "{} is corrupt: two shards start at one hash",
+                      paths.front().string());
+  }
   return reader;
 }
 

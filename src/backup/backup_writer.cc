@@ -70,9 +70,8 @@ class BackupWriter::BlockBuilder final : public RecordSink {
   std::size_t operation_count_ = 0;
 };
 
-Status BackupWriter::write_header(bool is_time_imprecise) {
-  return append_bytes(std::string(backup_magic)
-                          .append(is_time_imprecise ? imprecise_backup_version : backup_version));
+Status BackupWriter::write_header(const BackupSummary& summary) {
+  return append_bytes(std::string(backup_magic).append(summary.get_format_version()));
 }
 
 std::unique_ptr<RecordSink> BackupWriter::make_sink(ShardId shard) {

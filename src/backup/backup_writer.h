@@ -14,8 +14,8 @@ class BackupWriter {
   explicit BackupWriter(const std::filesystem::path& path) : file_(path) {}
 
   Status create_file() { return file_.create_file(); }
-  // Call after create_file, with the value that the summary will have.
-  Status write_header(bool is_time_imprecise);
+  // Call after create_file, with the summary that finish_file will get.
+  Status write_header(const BackupSummary& summary);
   // The sink needs records in key order. Those of different shards may run concurrently.
   std::unique_ptr<RecordSink> make_sink(ShardId shard);
   // Adds the blocks and the counts to index.

@@ -67,7 +67,6 @@ Status check_replica_count(const AdminClient& admin, const ClusterMap& map) {
 }
 
 Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler& report_progress) {
-  shards_ = ShardTable(admin_.get_config().shard_count).list_data_shards();
   const bool is_shared = options.part.count > 1;
   Status status;
   if (options.part.number > 1) {
@@ -80,6 +79,7 @@ Status ClusterReader::open_cut(const CutOptions& options, const ProgressHandler&
   if (!status.is_ok()) {
     return status;
   }
+  shards_ = snapshot_.get_shard_table().list_data_shards();
   const Result<std::map<ShardId, TransactionsReply>> replies = read_transactions();
   if (!replies.is_ok()) {
     return replies.get_status();

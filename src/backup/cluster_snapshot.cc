@@ -5,7 +5,6 @@
 
 #include "common/check.h"
 #include "common/keys.h"
-#include "common/shard_table.h"
 #include "runtime/random_seed.h"
 #include "wire/codec.h"
 
@@ -62,7 +61,10 @@ Status ClusterSnapshot::take_cut() {
 
 Status ClusterSnapshot::repeat_marking(const std::vector<ShardId>& shards, bool is_cut) {
   for (int attempt = 1;; ++attempt) {
+    const std::size_t split_count = split_count_;
     Status status = attempt_marking(shards, is_cut);
+    // A series of splits can fail many attempts, and it ends.
+    attempt = split_count_ > split_count ? 1 : attempt;
     if (status.is_ok() || status.code == ErrorCode::Unauthorized || attempt == max_attempt_count) {
       return status;
     }
@@ -83,6 +85,7 @@ ClusterSnapshot::Leaders ClusterSnapshot::prepare_nodes() {
     is_cut_time_precise_ = false;
     execute_on_nodes("prepare_snapshots", [&](NodeId node, const nlohmann::json& reply) {
       is_ready &= reply.at("is_ready").get<bool>();
+      split_count_ = std::max(split_count_, reply.value("split_count", std::size_t{0}));
       if (!reply.at("has_leader")) {
         return;
       }
@@ -102,6 +105,7 @@ ClusterSnapshot::Leaders ClusterSnapshot::prepare_nodes() {
 
 Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool is_cut) {
   shards_.clear();
+  marked_splits_.clear();
   const Leaders leaders = prepare_nodes();
   for (const auto& [node, error] : node_errors_) {
     if (error.code == ErrorCode::Overloaded ||
@@ -135,6 +139,28 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool
   // A snapshot at the marker's position proves that the log up to the marker has committed.
   if (const auto shard = wait_for_holders([](ShardId) { return 1; }, holder_timeout)) {
     return make_node_error(fmt::format("no replica has reached the marker of shard {}", *shard));
+  }
+  if (!is_cut) {
+    return {};
+  }
+  shard_table_ = ShardTable(admin_.get_config().shard_count);
+  shard_table_.add_splits(marked_splits_);
+  return check_cover();
+}
+
+// SP9. A child without a marker would be missing from the cut. One whose parent's marker precedes
+// their split would have its keys twice.
+Status ClusterSnapshot::check_cover() const {
+  for (const ShardId shard : shard_table_.list_data_shards()) {
+    const auto snapshot = shards_.find(shard);
+    if (snapshot == shards_.end()) {
+      return make_node_error(
+          fmt::format("shard {} has no leader, or an election has preceded the cut", shard));
+    }
+    if (std::min(snapshot->second.last_hash, shard_table_.get_initial_range(shard).last) !=
+        shard_table_.get_range(shard).last) {
+      return make_node_error(fmt::format("shard {} has split during the cut", shard));
+    }
   }
   return {};
 }
@@ -222,7 +248,8 @@ Status ClusterSnapshot::share_cut(const std::string& name, std::uint32_t part_co
   nlohmann::json cut = {{"label", label_},
                         {"time_ms", cut_time_ms_},
                         {"is_time_precise", is_cut_time_precise_},
-                        {"part_count", part_count}};
+                        {"part_count", part_count},
+                        {"split_hashes", shard_table_.get_split_hashes()}};
   for (const auto& [shard, snapshot] : shards_) {
     cut["markers"].push_back({{"shard", shard},
                               {"term", snapshot.position.term},
@@ -249,6 +276,9 @@ Status ClusterSnapshot::join_cut(const std::string& name, std::uint32_t part_cou
       cut_time_ms_ = cut.at("time_ms");
       is_cut_time_precise_ = cut.value("is_time_precise", true);
       cut_part_count = cut.value("part_count", part_count);
+      shards_.clear();
+      shard_table_ = ShardTable(admin_.get_config().shard_count);
+      shard_table_.add_splits(cut.value("split_hashes", std::vector<KeyHash>()));
       for (const nlohmann::json& marker : cut.at("markers")) {
         shards_[marker.at("shard")] = {parse_position(marker), marker.at("leader")};
       }
@@ -332,6 +362,12 @@ void ClusterSnapshot::refresh_holders() {
       const auto found = shards_.find(item.at("shard"));
       if (found != shards_.end() && found->second.position == parse_position(item) &&
           !found->second.defects.contains(node)) {
+        found->second.last_hash = item.value("last_hash", KeyHash{UINT32_MAX});
+        if (const auto count = item.value("split_count", std::size_t{0});
+            count > marked_splits_.size()) {
+          marked_splits_ = reply.at("split_hashes").get<std::vector<KeyHash>>();
+          marked_splits_.resize(count);
+        }
         found->second.holders.push_back({node, item.value("is_intact", false),
                                          item.at("transaction_hash").get<std::uint64_t>()});
       }

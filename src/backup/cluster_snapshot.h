@@ -13,6 +13,7 @@
 #include "backup/record_stream.h"
 #include "cluster/admin/admin_client.h"
 #include "cluster/snapshot_replies.h"
+#include "common/shard_table.h"
 
 namespace tandemkv {
 
@@ -36,11 +37,13 @@ class ClusterSnapshot {
     NodeId leader = NodeId::None;
     std::vector<Holder> holders;            // The leader is last.
     std::map<NodeId, std::string> defects;  // The nodes whose copies are unusable, and why.
+    KeyHash last_hash = UINT32_MAX;         // As in SplitState::range, from a holder.
   };
   // For each shard, the nodes that have each state hash.
   using Hashes = std::map<ShardId, std::map<std::string, std::set<NodeId>>>;
 
-  explicit ClusterSnapshot(AdminClient& admin) : admin_(admin) {}
+  explicit ClusterSnapshot(AdminClient& admin)
+      : admin_(admin), shard_table_(admin.get_config().shard_count) {}
   ClusterSnapshot(const ClusterSnapshot&) = delete;
   ~ClusterSnapshot();
 
@@ -56,6 +59,8 @@ class ClusterSnapshot {
   // Unique to the cut.
   [[nodiscard]] const std::string& get_label() const { return label_; }
   [[nodiscard]] const std::map<ShardId, ShardSnapshot>& get_shards() const { return shards_; }
+  // SP9: after take_cut or join_cut, get_shards has exactly its data shards, with its ranges.
+  [[nodiscard]] const ShardTable& get_shard_table() const { return shard_table_; }
   // The Unix time just before the cut. Its markers follow every write acknowledged by then.
   [[nodiscard]] std::int64_t get_cut_time_ms() const { return cut_time_ms_; }
   // False if the nodes' clocks disagreed, so that the true time may have been much later.
@@ -92,6 +97,7 @@ class ClusterSnapshot {
 
   Status repeat_marking(const std::vector<ShardId>& shards, bool is_cut);
   Status attempt_marking(const std::vector<ShardId>& shards, bool is_cut);
+  [[nodiscard]] Status check_cover() const;
   // Chooses a new label.
   Leaders prepare_nodes();
   // Returns once no request with the cut's epoch would wait (E7).
@@ -121,6 +127,9 @@ class ClusterSnapshot {
   std::vector<NodeId> nodes_;             // Those that have answered every call for this label.
   std::map<NodeId, Status> node_errors_;  // Why the others have not.
   std::map<ShardId, ShardSnapshot> shards_;
+  ShardTable shard_table_;
+  std::vector<KeyHash> marked_splits_;  // The longest list in the holders' states.
+  std::size_t split_count_ = 0;         // The highest that a node has reported.
   std::chrono::steady_clock::time_point refresh_time_;
   std::chrono::steady_clock::time_point silent_selection_time_ = std::chrono::steady_clock::now();
   std::int64_t cut_time_ms_ = 0;

@@ -142,11 +142,15 @@ Status RecordLoader::add_operation(const Operation& operation) {
 
 Status RecordLoader::finish_records() {
   finish_record();
+  finish_batches();
+  return status_;
+}
+
+void RecordLoader::finish_batches() {
   for (auto& [number, shard] : shards_) {
     queue_batch(shard);
   }
   wait_for_replies(0);
-  return status_;
 }
 
 Status RecordLoader::invalidate_outcome(std::string_view record_key, std::int64_t deadline_ms) {
@@ -199,11 +203,17 @@ void RecordLoader::finish_record(bool has_more_operations) {
 }
 
 RecordLoader::Shard& RecordLoader::get_shard(std::string_view key) {
-  const std::uint32_t number = client_.get_shard(key);
+  // After a split, a key gets another session, which must not pass its earlier requests.
+  if (const std::uint32_t count = client_.get_shard_count();
+      std::exchange(shard_count_, count) != count) {
+    finish_batches();
+    shard_table_ = get_shard_table(client_);
+  }
+  const ShardId number = shard_table_.get_key_shard(key);
   const auto item = shards_.find(number);
   return item != shards_.end()
              ? item->second
-             : shards_.emplace(number, Shard{number, client_.open_session()}).first->second;
+             : shards_.emplace(number, Shard{client_.open_session()}).first->second;
 }
 
 void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
@@ -243,7 +253,7 @@ void RecordLoader::send_request(Shard& shard) {
     ++in_flight_count_;
     Request request = shard.requests.front();
     if (lease_ != nullptr) {
-      request.add_operation(lease_->make_holder_operation(shard.number));
+      request.add_operation(lease_->make_holder_operation(request.get_operations().front().key));
     }
     request.set_timeout(tool_request_timeout).permit_reserved_keys();
     shard.session.submit_request(

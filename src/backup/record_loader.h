@@ -56,7 +56,6 @@ class RecordLoader final : public RecordSink {
     [[nodiscard]] std::size_t get_size() const { return request.get_encoded_operations().size(); }
   };
   struct Shard {
-    std::uint32_t number = 0;
     Session session;
     Batch batch;
     std::deque<Request> requests;    // The first is in flight, or awaits retry_time.
@@ -69,6 +68,7 @@ class RecordLoader final : public RecordSink {
   // Adds all of operations to one request.
   void append_operations(Shard& shard, const Batch& operations);
   void append_operations(const std::vector<Operation>& operations);  // Of one key.
+  void finish_batches();
   void queue_batch(Shard& shard);
   void send_request(Shard& shard);
   void handle_reply(Shard& shard, const Reply& reply);
@@ -80,7 +80,9 @@ class RecordLoader final : public RecordSink {
   const std::optional<std::int64_t> cut_time_ms_;
   const std::string loader_field_;  // Its name is random.
   const SelectionLease* lease_ = nullptr;
-  std::map<std::uint32_t, Shard> shards_;
+  std::uint32_t shard_count_ = 0;  // Of the client when shard_table_ was copied from it.
+  ShardTable shard_table_{1};
+  std::map<ShardId, Shard> shards_;
   Batch record_;  // The operations of the current record that no shard has yet.
   std::string record_key_;
   bool is_record_partial_ = false;  // A shard has the earlier operations of the current record.

@@ -23,11 +23,17 @@ SelectionLease::SelectionLease(Client& client, const KeySelection& selection)
     : client_(client),
       selection_(selection),
       id_(draw_lease_id()),
-      shard_keys_(get_shard_table(client).make_key_per_shard()) {
-  const ShardTable shards = get_shard_table(client);
+      shards_(get_shard_table(client)) {
+  make_batches();
+}
+
+void SelectionLease::make_batches() {
+  shard_keys_ = shards_.make_key_per_shard();
+  batches_.clear();
+  condition_count_ = 0;
   std::vector<std::vector<Operation>> shard_reads(shard_keys_.size());
   for (const std::string& key_prefix : selection_.key_prefixes) {
-    for (const ShardId shard : shards.list_prefix_shards(key_prefix)) {
+    for (const ShardId shard : shards_.list_prefix_shards(key_prefix)) {
       shard_reads[to_integer(shard)].push_back({OperationKind::GetKeyPrefixVersion,
                                                 shard_keys_[to_integer(shard)],
                                                 key_prefix,
@@ -36,13 +42,14 @@ SelectionLease::SelectionLease(Client& client, const KeySelection& selection)
     }
   }
   for (const std::string& key : selection_.keys) {
-    shard_reads[client.get_shard(key)].push_back({OperationKind::GetVersion, key, {}, {}, id_});
+    shard_reads[to_integer(shards_.get_key_shard(key))].push_back(
+        {OperationKind::GetVersion, key, {}, {}, id_});
   }
   for (const std::vector<Operation>& reads : shard_reads) {
     condition_count_ += reads.size();
     for (std::size_t index = 0; index < reads.size(); ++index) {
       if (index % (max_operation_count - 1) == 0) {
-        batches_.push_back({client.open_session()});
+        batches_.push_back({client_.open_session()});
       }
       batches_.back().reads.push_back(reads[index]);
     }
@@ -50,6 +57,25 @@ SelectionLease::SelectionLease(Client& client, const KeySelection& selection)
 }
 
 Result<Request> SelectionLease::acquire_records(std::chrono::milliseconds duration) {
+  for (;;) {
+    Result<std::optional<Request>> conditions = read_versions(duration);
+    if (!conditions.is_ok()) {
+      return conditions.get_status();
+    }
+    if (*conditions) {
+      return std::move(**conditions);
+    }
+    release_records();
+    // The fences bring the client's table up to date.
+    if (Status status = fence_ended_commands(client_, selection_.key_prefixes); !status.is_ok()) {
+      return status;
+    }
+    shards_ = get_shard_table(client_);
+    make_batches();
+  }
+}
+
+Result<std::optional<Request>> SelectionLease::read_versions(std::chrono::milliseconds duration) {
   is_acquired_ = true;
   exchange_requests(std::to_string(duration.count()));
   Request conditions;
@@ -63,13 +89,17 @@ Result<Request> SelectionLease::acquire_records(std::chrono::milliseconds durati
     for (std::size_t index = 0; index < batch.reads.size(); ++index) {
       const Operation& read = batch.reads[index];
       const std::string version = batch.reply.results[index + 1].value.value_or("");
+      if (read.kind == OperationKind::GetKeyPrefixVersion &&
+          !is_prefix_version_of_table(version, shards_)) {
+        return std::optional<Request>();
+      }
       conditions.add_operation({read.kind == OperationKind::GetVersion
                                     ? OperationKind::RequireVersion
                                     : OperationKind::RequireKeyPrefixVersion,
                                 read.key, read.field, version, id_});
     }
   }
-  return conditions;
+  return std::optional(std::move(conditions));
 }
 
 void SelectionLease::release_records() {

@@ -2,9 +2,11 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/shard_table.h"
 #include "tandemkv/client.h"
 
 namespace tandemkv {
@@ -31,9 +33,11 @@ class SelectionLease {
   Result<Request> acquire_records(std::chrono::milliseconds duration);
   void release_records();
   [[nodiscard]] std::size_t get_condition_count() const { return condition_count_; }
-  // A write to shard with this additional read passes the lease.
-  [[nodiscard]] Operation make_holder_operation(std::uint32_t shard) const {
-    return {.kind = OperationKind::GetVersion, .key = shard_keys_[shard], .integer = id_};
+  // A write to the shard of key with this additional read passes the lease.
+  [[nodiscard]] Operation make_holder_operation(std::string_view key) const {
+    return {.kind = OperationKind::GetVersion,
+            .key = shard_keys_[to_integer(shards_.get_key_shard(key))],
+            .integer = id_};
   }
 
  private:
@@ -45,13 +49,17 @@ class SelectionLease {
     Reply reply;
   };
 
+  void make_batches();
+  // Returns nothing if a shard has split since make_batches.
+  Result<std::optional<Request>> read_versions(std::chrono::milliseconds duration);
   // Sends all batches at once. An empty duration_ms releases the lease.
   void exchange_requests(const std::string& duration_ms);
 
   Client& client_;
   const KeySelection selection_;
   const std::int64_t id_;
-  const std::vector<std::string> shard_keys_;  // Each selects the shard with its index.
+  ShardTable shards_;                    // Of the next three members.
+  std::vector<std::string> shard_keys_;  // Each selects the shard with its index.
   std::vector<Batch> batches_;
   std::size_t condition_count_ = 0;
   bool is_acquired_ = false;

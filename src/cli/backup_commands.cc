@@ -19,7 +19,8 @@ Status run_backup(AdminClient& admin, const BackupOptions& options) {
   ClusterConfig config = admin.get_config();
   const BackupPart part = options.part;
   if (part.count > config.shard_count) {
-    return make_error(ErrorCode::InvalidArgument, "--part has COUNT={}, but shard_count={}",
+    return make_error(ErrorCode::InvalidArgument,
+                      "--part has COUNT={}, but the cluster was created with shard_count={}",
                       part.count, config.shard_count);
   }
   BackupWriter writer(options.output_path);
@@ -31,7 +32,15 @@ Status run_backup(AdminClient& admin, const BackupOptions& options) {
     return cut.get_status();
   }
   const ClusterSnapshot& snapshot = cut->reader->get_snapshot();
-  if (Status status = writer.write_header(!snapshot.is_cut_time_precise()); !status.is_ok()) {
+  apply_stored_settings(cut->map.settings, config);
+  const BackupSummary description{
+      .cluster_name = config.name,
+      .creation_time_ms = static_cast<std::uint64_t>(snapshot.get_cut_time_ms()),
+      .cluster_id = cut->map.cluster_id,
+      .strong_only_fields = config.strong_only_fields,
+      .is_time_imprecise = !snapshot.is_cut_time_precise(),
+      .split_hashes = snapshot.get_shard_table().get_split_hashes()};
+  if (Status status = writer.write_header(description); !status.is_ok()) {
     return status;
   }
   const auto make_sink = [&](std::size_t, ShardId shard) { return writer.make_sink(shard); };
@@ -39,16 +48,10 @@ Status run_backup(AdminClient& admin, const BackupOptions& options) {
       !count.is_ok()) {
     return count.get_status();
   }
-  apply_stored_settings(cut->map.settings, config);
-  const Result<BackupSummary> summary = writer.finish_file(
-      {.backup_id = snapshot.get_label(),
-       .shard_count = config.shard_count,
-       .part = part,
-       .summary = {.cluster_name = config.name,
-                   .creation_time_ms = static_cast<std::uint64_t>(snapshot.get_cut_time_ms()),
-                   .cluster_id = cut->map.cluster_id,
-                   .strong_only_fields = config.strong_only_fields,
-                   .is_time_imprecise = !snapshot.is_cut_time_precise()}});
+  const Result<BackupSummary> summary = writer.finish_file({.backup_id = snapshot.get_label(),
+                                                            .shard_count = config.shard_count,
+                                                            .part = part,
+                                                            .summary = description});
   if (summary.is_ok()) {
     const std::string line = fmt::format(
         "Saved {}{}.\n", describe_backup(*summary),

@@ -73,14 +73,6 @@ Result<std::int64_t> parse_start_time(const std::string& text) {
   return absl::ToUnixMillis(time);
 }
 
-// A child belongs to the part of its parent, so that one process prints a key's writes in order.
-bool is_in_part(const BackupPart& part, const ShardTable& shards, ShardId shard) {
-  while (shard > shards.get_metadata_shard()) {
-    shard = shards.get_parent(shard);
-  }
-  return part.has_shard(shard);
-}
-
 // Returns write with only the selected changes, or nothing if none remains. A change of the whole
 // record concerns every field.
 std::optional<LoggedWrite> select_changes(const ChangesArguments& arguments, LoggedWrite write) {
@@ -100,6 +92,8 @@ std::optional<LoggedWrite> select_changes(const ChangesArguments& arguments, Log
              : std::nullopt;
 }
 
+// shards has only the founding shards. The feed adds their children, so that one process prints a
+// key's writes in order.
 Result<FeedPosition> make_start_position(const ChangesArguments& arguments, ClusterId cluster_id,
                                          const ShardTable& shards) {
   if (const std::uint32_t founding_count = to_integer(shards.get_metadata_shard());
@@ -113,7 +107,7 @@ Result<FeedPosition> make_start_position(const ChangesArguments& arguments, Clus
       .filter = {arguments.key.value_or(arguments.prefix), arguments.key.has_value()}};
   for (const ShardId shard : shards.list_data_shards()) {
     if (arguments.key ? shards.get_key_shard(*arguments.key) == shard
-                      : is_in_part(arguments.part, shards, shard)) {
+                      : arguments.part.has_shard(shard)) {
       position.cursors.push_back({shard, arguments.since ? 0U : 1U});
     }
   }

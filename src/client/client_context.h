@@ -23,6 +23,9 @@ inline WarningHandler get_warning_handler(const ClientOptions& options) {
   return options.on_warning ? options.on_warning : print_warning;
 }
 
+// Adds committed splits to the client's table.
+using SplitHandler = std::function<void(const std::vector<KeyHash>&)>;
+
 // The state that all parts of one ClientCore share.
 struct ClientContext {
   std::string cluster_name;

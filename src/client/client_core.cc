@@ -224,8 +224,9 @@ void ClientCore::import_token(const SessionToken& token) { raise_epoch(token.epo
 void ClientCore::subscribe_key(SubscriptionId id, std::string key, NotificationCallback callback) {
   std::unique_ptr<SubscriptionTable>& subscriptions = implementation_->subscriptions;
   if (!subscriptions) {
-    subscriptions =
-        std::make_unique<SubscriptionTable>(implementation_->context, implementation_->caller);
+    subscriptions = std::make_unique<SubscriptionTable>(
+        implementation_->context, implementation_->caller,
+        [this](const std::vector<KeyHash>& hashes) { add_splits(hashes); });
   }
   subscriptions->subscribe_key(id, std::move(key), std::move(callback));
 }

@@ -24,9 +24,11 @@ Status make_closed_error() { return {ErrorCode::Unavailable, "the client was clo
 
 }  // namespace
 
-SubscriptionTable::SubscriptionTable(ClientContext& context, ShardCaller& caller)
+SubscriptionTable::SubscriptionTable(ClientContext& context, ShardCaller& caller,
+                                     SplitHandler add_splits)
     : context_(context),
       caller_(caller),
+      add_splits_(std::move(add_splits)),
       renewal_phase_(context.random() % max_renewal_phase.count()) {
   request_timer_.callback = [this] { apply_requests(); };
 }
@@ -62,6 +64,17 @@ void SubscriptionTable::apply_requests() {
 
 SubscriptionTable::Stream& SubscriptionTable::open_stream(std::string_view key) {
   const ShardId shard = context_.shards.get_key_shard(key);
+  for (ShardId ancestor = shard; context_.shards.is_child(ancestor);) {
+    ancestor = context_.shards.get_parent(ancestor);
+    if (const auto item = streams_.find(ancestor);
+        item != streams_.end() && item->second.topics.contains(key)) {
+      return item->second;
+    }
+  }
+  return open_stream(shard);
+}
+
+SubscriptionTable::Stream& SubscriptionTable::open_stream(ShardId shard) {
   const auto [item, is_new] = streams_.try_emplace(shard);
   Stream& stream = item->second;
   if (is_new) {
@@ -197,7 +210,8 @@ void SubscriptionTable::handle_result(Stream& stream, bool is_reset, std::size_t
     return;
   }
   // Z4: notices may have been ignored since the stream broke, so only a reset repairs it.
-  if (!result.status.is_ok() || result.reply.outcome != ErrorCode::Ok || !decoder.is_ok() ||
+  if (std::exchange(stream.is_rewound, false) || !result.status.is_ok() ||
+      result.reply.outcome != ErrorCode::Ok || !decoder.is_ok() ||
       (stream.is_broken && !is_reset)) {
     stream.is_broken = true;
     context_.timers.schedule_at(
@@ -223,7 +237,12 @@ void SubscriptionTable::handle_result(Stream& stream, bool is_reset, std::size_t
                          "permits",
                          stream.shard));
   }
+  if (!outcome.children.empty()) {
+    add_splits_(outcome.split_hashes);
+    stream.children = outcome.children;
+  }
   if (!stream.is_resuming) {
+    move_topics(stream, outcome);
     confirm_keys(stream, outcome, result.reply.commit_index);
   }
   if (!stream.changed_keys.empty()) {
@@ -236,6 +255,48 @@ void SubscriptionTable::handle_result(Stream& stream, bool is_reset, std::size_t
     const Instant now = context_.get_time();
     context_.timers.schedule_at(
         stream.timer, now + interval - (now.time_since_epoch() + renewal_phase_) % interval);
+  }
+}
+
+// The stream's present topics ignore the changes that it repeats.
+void SubscriptionTable::rewind_stream(Stream& stream, LogIndex index) {
+  for (auto& [key, topic] : stream.topics) {
+    if (topic.is_established) {
+      topic.index = std::max(topic.index, stream.index);
+      index = std::min(index, topic.index);
+    }
+  }
+  stream.index = index;
+  stream.is_broken = true;
+  stream.is_rewound = stream.has_call;
+}
+
+// SP8. An established topic stays until it has the parent's changes up to the split. It then goes
+// to that child, even if the child has split too, since its log has the next ones.
+void SubscriptionTable::move_topics(Stream& stream, const SubscriptionResult& result) {
+  const LogIndex received_index = std::max(stream.index, result.has_gap ? 0 : result.sent_index);
+  for (const SplitRecord& child : std::exchange(stream.children, {})) {
+    const bool is_behind = received_index < child.index;
+    bool is_rewound = false;
+    for (const std::string& key : list_keys(stream)) {
+      Topic& topic = stream.topics.at(key);
+      if (!child.range.has_hash(get_key_hash(key)) ||
+          (topic.is_established && is_behind && !result.has_gap)) {
+        continue;
+      }
+      COVER_BRANCH("SP8_topic_moved");
+      Stream& target = open_stream(context_.shards.get_child(child.number));
+      if (topic.is_established && is_behind) {
+        notify_subscribers(topic, {NotificationKind::Gap, key, child.index});
+      }
+      if (topic.is_established && !std::exchange(is_rewound, true)) {
+        rewind_stream(target, child.index);
+      }
+      target.topics.insert(stream.topics.extract(key));
+      target.changed_keys.insert(key);
+      stream.changed_keys.insert(key);
+      schedule_update(target);
+    }
   }
 }
 

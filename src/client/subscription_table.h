@@ -18,7 +18,7 @@ namespace tandemkv {
 // and resumes it after a failure (Z2 to Z5).
 class SubscriptionTable {
  public:
-  SubscriptionTable(ClientContext& context, ShardCaller& caller);
+  SubscriptionTable(ClientContext& context, ShardCaller& caller, SplitHandler add_splits);
 
   // These two change no container that is being iterated, so callbacks may call them.
   void subscribe_key(SubscriptionId id, std::string key, NotificationCallback callback);
@@ -63,6 +63,8 @@ class SubscriptionTable {
     bool is_broken = true;     // Notices are ignored until a reset has been answered.
     bool is_resuming = false;  // The leader does not have all keys of the last reset yet.
     bool has_call = false;
+    bool is_rewound = false;  // index has fallen during that call, so its result does not count.
+    std::vector<SplitRecord> children;  // Reported since the leader last had all keys.
     std::uint32_t failure_count = 0;
     absl::btree_set<std::string> changed_keys;  // To add or remove at the leader.
     std::vector<std::string> added_keys;        // Sent, and not yet confirmed.
@@ -70,7 +72,11 @@ class SubscriptionTable {
     QueuedTimer timer;  // Sends the next update, or an empty one as a renewal.
   };
 
+  Stream& open_stream(ShardId shard);
+  // That of the key's topic, which may still be in a shard from which the key has moved.
   Stream& open_stream(std::string_view key);
+  void move_topics(Stream& stream, const SubscriptionResult& result);
+  static void rewind_stream(Stream& stream, LogIndex index);
   // In byte order, since the order of a hash table must not affect behavior.
   static std::vector<std::string> list_keys(const Stream& stream);
   void apply_requests();
@@ -88,6 +94,7 @@ class SubscriptionTable {
 
   ClientContext& context_;
   ShardCaller& caller_;
+  const SplitHandler add_splits_;
   // The renewals of all shards are due together, so those for one node share a packet.
   const Duration renewal_phase_;
   std::map<ShardId, Stream> streams_;

@@ -75,13 +75,33 @@ NodeId ChangeFeed::choose_source(ShardFeed& shard, const std::vector<NodeId>& re
   return node;
 }
 
+// A child's id exceeds its parent's, so the loop also visits those that it adds.
+void ChangeFeed::add_children() {
+  for (auto& [id, shard] : shards_) {
+    while (!shard.children.empty() && shard.children.begin()->first < shard.cursor.next_index) {
+      COVER_BRANCH("SP8_history_continues_at_child");
+      const ChangeCursor cursor = shard.children.extract(shard.children.begin()).mapped();
+      shards_.try_emplace(cursor.shard, ShardFeed{cursor});
+    }
+  }
+}
+
 std::map<NodeId, ChangeQuery> ChangeFeed::make_queries(
     const std::vector<std::vector<NodeId>>& placement) {
   has_progress_ = false;
+  add_children();
   std::map<NodeId, ChangeQuery> queries;
   for (auto& [id, shard] : shards_) {
     if (shard.cursor.next_index <= shard.last_index && !replaced_shard_) {
-      shard.source = choose_source(shard, placement.at(to_integer(id)));
+      // A child that placement lacks starts on the nodes of its parent.
+      ShardId placed_id = id;
+      while (to_integer(placed_id) >= placement.size() && parents_.contains(placed_id)) {
+        placed_id = parents_.at(placed_id);
+      }
+      // The map of a lagging node can lack the child of a stored cursor.
+      shard.source = choose_source(shard, to_integer(placed_id) < placement.size()
+                                              ? placement[to_integer(placed_id)]
+                                              : placement.front());
       shard.cursor.confirmed_term = shard.leader_term;
       queries.try_emplace(shard.source, ChangeQuery{filter_})
           .first->second.cursors.push_back(shard.cursor);
@@ -145,6 +165,11 @@ void ChangeFeed::handle_reply(NodeId node, std::string_view body) {
       deliver_items(LoggedRun(), handle_run_);
     } else {
       deliver_items(LoggedWrite(), handle_write_);
+    }
+    for (const auto& [parent, child, index] : page.children) {
+      if (ShardFeed& shard = shards_.at(parent); parents_.emplace(child, parent).second) {
+        shard.children[index] = {child, shard.cursor.next_index == 0 ? 0 : index + 1};
+      }
     }
     for (const ShardProgress& progress : page.shards) {
       ShardFeed& shard = shards_.at(progress.cursor.shard);

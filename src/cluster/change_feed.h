@@ -19,7 +19,8 @@ class ChangeFeed {
   using GapHandler = std::function<void(ShardId, const HistoryGap&)>;
 
   // Without follows_log, each shard ends with the log that its leader has at the first contact,
-  // and the decisions of the transactions that are prepared in it (Y5).
+  // and the decisions of the transactions that are prepared in it (Y5). The feed adds a child of a
+  // split once it has read the parent up to there, so each key's writes stay in order.
   ChangeFeed(ChangeFilter filter, const std::vector<ChangeCursor>& cursors, bool follows_log,
              WriteHandler handle_write, GapHandler handle_gap);
 
@@ -61,8 +62,11 @@ class ChangeFeed {
     // A pass asks each replica that has reported no gap, until all of them are exhausted.
     bool has_withheld_answer = false;  // In this pass.
     bool is_final_pass = false;        // A majority had reported the gap when it began.
+    std::map<LogIndex, ChangeCursor>
+        children;  // By their split entries, until cursor passes those.
   };
 
+  void add_children();
   NodeId choose_source(ShardFeed& shard, const std::vector<NodeId>& replicas);
   void advance_shard(ShardFeed& shard, const ShardProgress& progress);
   void update_last_index(ShardFeed& shard, const ShardProgress& progress,
@@ -77,6 +81,7 @@ class ChangeFeed {
   const GapHandler handle_gap_;
   RunHandler handle_run_;
   std::map<ShardId, ShardFeed> shards_;
+  std::map<ShardId, ShardId> parents_;  // Of the children that pages have named.
   bool has_progress_ = false;
   std::optional<ShardId> replaced_shard_;
 };

@@ -118,6 +118,15 @@ struct LeaderProgress {
   }
 };
 
+// SP8. A committed split of a shard of the page, whose child may have selected keys.
+struct ChildHistory {
+  ShardId parent{};
+  ShardId child{};
+  LogIndex index = 0;  // Of the split entry. The child's own entries follow it.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.parent, self.child, self.index); }
+};
+
 struct ChangePage {
   // Those of the query of which the node has a replica, except for those of the last two lists.
   std::vector<ShardProgress> shards;
@@ -126,6 +135,7 @@ struct ChangePage {
   // Y3: the replica may have the next entries, but cannot give them now.
   std::vector<ShardId> withheld_shards;
   std::vector<ShardId> replaced_shards;  // L3: the committed log contradicts the cursor.
+  std::vector<ChildHistory> children;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shards, self.writes, self.leaders);
@@ -133,6 +143,7 @@ struct ChangePage {
     for (auto& progress : self.shards) {
       visit.visit_added(progress.cursor.anchor, progress.gap.anchor);
     }
+    visit.visit_added_if(!self.children.empty(), self.children);
   }
 };
 

@@ -57,6 +57,9 @@ class ShardTable {
   [[nodiscard]] ShardId get_parent(ShardId shard) const {
     return parents_.at(to_integer(shard) - founding_count_ - 1);
   }
+  [[nodiscard]] ShardId get_child(std::uint32_t split_number) const {
+    return ShardId{founding_count_ + split_number};
+  }
   [[nodiscard]] bool is_child(ShardId shard) const { return shard > get_metadata_shard(); }
   // The shard of hash in the table that had only the first split_count splits.
   [[nodiscard]] ShardId get_earlier_shard(KeyHash hash, std::size_t split_count) const;

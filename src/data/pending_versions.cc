@@ -7,6 +7,7 @@
 #include "data/effects.h"
 #include "data/footprint.h"
 #include "store/prefetcher.h"
+#include "wire/key_scan.h"
 
 namespace tandemkv {
 
@@ -69,7 +70,8 @@ std::string PendingVersions::read_record_version(const Record& record) const {
 }
 
 std::string PendingVersions::read_key_prefix_version(std::string_view key_prefix) const {
-  return encode_to_string(term_, record_versions_.read_prefix_version(key_prefix));
+  return encode_to_string(
+      KeyPrefixVersion{term_, record_versions_.read_prefix_version(key_prefix), split_count_});
 }
 
 void PendingVersions::mark_mutations(Operations operations, LogIndex index) {

@@ -25,6 +25,9 @@ struct ReadPoint {
 class PendingVersions {
  public:
   explicit PendingVersions(CellCache& cache, Term term = {}) : cache_(cache), term_(term) {}
+
+  // SP9: it is part of the version of each key prefix, which a split therefore changes.
+  void set_split_count(std::size_t split_count) { split_count_ = split_count; }
   PendingVersions(const PendingVersions&) = delete;
   PendingVersions& operator=(const PendingVersions&) = delete;
   ~PendingVersions() { cache_.first_live_version += versions_.size(); }
@@ -117,6 +120,7 @@ class PendingVersions {
   std::uint64_t watched_version_count_ = 0;
   mutable std::uint64_t search_step_count_ = 0;
   const Term term_;
+  std::size_t split_count_ = 0;
   mutable RecordVersions record_versions_;
 };
 

@@ -237,6 +237,7 @@ Task<Reply> Transaction::preview_request(const Request& request, Deadlines& dead
     reply.failed_operation_index = max_operation_count;
     co_return reply;
   }
+  const std::uint32_t shard_count = context.environment.get_data_shard_count();
   std::map<std::string_view, Access*> accesses;
   std::map<ShardId, std::string_view> shards;  // With one of their keys.
   for (const Operation& operation : operations) {
@@ -305,7 +306,10 @@ Task<Reply> Transaction::preview_request(const Request& request, Deadlines& dead
     } else {
       reply.failed_operation_index -= first_index;
     }
-    is_validated_ = shards.size() == 1 && accesses.size() == read_record_count_;
+    // A split can divide the preview into reads of different instants.
+    is_validated_ = shards.size() == 1 &&
+                    shard_count == context.environment.get_data_shard_count() &&
+                    accesses.size() == read_record_count_;
     co_return reply;
   }
 }

@@ -140,11 +140,46 @@ void ChangePublisher::handle_request(ConnectionId connection, const ClientReques
   if (stream->state == StreamState::Incomplete && !update.has_more) {
     result.has_gap = !resume_stream(*stream);
   }
+  describe_splits(update, result);
   result.sent_index = stream->state == StreamState::Live ? published_index_ : stream->sent_index;
   replies_.send_reply({connection, request.tag},
                       {.kind = ReplyKind::Committed, .result = encode_to_string(result)});
   if (stream->keys.empty() && !update.has_more) {
     erase_stream(*stream);
+  }
+}
+
+// SP8. A gap can pass over the split entry, which would have made the client send its keys again.
+void ChangePublisher::describe_splits(const SubscriptionUpdate& update,
+                                      SubscriptionResult& result) const {
+  const SplitState& split = executor_.get_latest().get_split();
+  if (split.index == 0 ||
+      (!result.has_gap && std::ranges::none_of(update.added_keys, [&](std::string_view key) {
+        return split.has_moved_key(key);
+      }))) {
+    return;
+  }
+  for (const SplitRecord& child : split.children) {
+    if (child.index <= published_index_) {
+      result.children.push_back(child);
+      result.split_hashes.assign(split.split_hashes.begin(),
+                                 split.split_hashes.begin() + child.number);
+    }
+  }
+}
+
+// SP8. The client resets its stream at the split entry, and the result tells it where keys
+// continue.
+void ChangePublisher::announce_split(LogIndex index, const Pass& pass) {
+  for (const auto& [connection, stream] : streams_) {
+    if (stream.state == pass.state &&
+        (pass.state == StreamState::Live || stream.sent_index < index)) {
+      COVER_BRANCH("SP8_stream_reaches_split");
+      environment_.transport.send_message(
+          connection,
+          ChangeNotice{raft_.get_shard(), term_, Epoch::None, index + 1, result_record_prefix});
+      environment_.transport.send_message(connection, ChangeNotice{raft_.get_shard(), term_});
+    }
   }
 }
 
@@ -300,8 +335,11 @@ void ChangePublisher::publish_entry(LogIndex index, Pass& pass) {
       }
     }
   };
-  change_reader_.visit_changes(decode_trusted<Entry>(raft_.get_log().get_entry(index)),
-                               is_subscribed, publish_record);
+  const auto entry = decode_trusted<Entry>(raft_.get_log().get_entry(index));
+  change_reader_.visit_changes(entry, is_subscribed, publish_record);
+  if (entry.kind == EntryKind::Split) [[unlikely]] {
+    announce_split(index, pass);
+  }
 }
 
 void ChangePublisher::expedite_new_entries() {

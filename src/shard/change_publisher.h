@@ -77,6 +77,8 @@ class ChangePublisher {
   [[nodiscard]] LogIndex get_unavailable_index() const {
     return std::max(raft_.get_log().get_base_index(), bad_index_);
   }
+  void describe_splits(const SubscriptionUpdate& update, SubscriptionResult& result) const;
+  void announce_split(LogIndex index, const Pass& pass);
   void add_key(Stream& stream, std::string_view key);
   void remove_subscriber(const Stream& stream, std::string_view key);
   void erase_stream(Stream& stream);

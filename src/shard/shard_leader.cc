@@ -329,6 +329,7 @@ Status ShardLeader::append_split(KeyHash first_hash) {
                  return get_key_hash(operation.key) >= first_hash;
                });
       });
+  has_moving_lock ? rules_.hold_prepares(first_hash) : rules_.release_prepares();
   for (const auto& [is_obstacle, description] :
        std::initializer_list<std::pair<bool, std::string_view>>{
            {!leader_.is_serving() || leader_.is_paused(), "its leader does not serve"},

@@ -104,6 +104,12 @@ Result<ScanCursor> find_scan_start(const Operation& operation, const ShardTable&
   return std::move(*cursor);
 }
 
+bool is_prefix_version_of_table(std::string_view encoded_version, const ShardTable& shards) {
+  KeyPrefixVersion version;
+  Decoder{encoded_version}(version);
+  return version.split_count <= shards.get_split_count();
+}
+
 bool is_scanned_key(std::string_view key, std::string_view key_prefix) {
   return key.starts_with(key_prefix) && !is_internal_record(key) &&
          (!is_idempotency_record(key) || is_idempotency_record(key_prefix)) &&

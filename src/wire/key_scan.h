@@ -54,6 +54,21 @@ std::optional<std::string> skip_scanned_range(std::string_view key_prefix,
 // Returns where the request of operation starts, or InvalidArgument.
 Result<ScanCursor> find_scan_start(const Operation& operation, const ShardTable& shards);
 
+// The result of GetKeyPrefixVersion (K3).
+struct KeyPrefixVersion {
+  Term term = Term::None;
+  std::uint64_t number = 0;
+  std::size_t split_count = 0;  // Of the table in which the shard got its present range.
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.term, self.number, self.split_count);
+  }
+};
+
+// SP9: false if the shard of the encoded version has fewer hashes than in shards, so that the
+// versions of all of those shards do not cover the key prefix.
+bool is_prefix_version_of_table(std::string_view encoded_version, const ShardTable& shards);
+
 // True if a scan for key_prefix lists key. It lists the records of idempotency keys only if
 // key_prefix matches no others.
 bool is_scanned_key(std::string_view key, std::string_view key_prefix);

@@ -10,6 +10,7 @@
 #include "tandemkv/notification.h"
 #include "wire/log_anchor.h"
 #include "wire/messages.h"
+#include "wire/split_record.h"
 
 namespace tandemkv {
 
@@ -42,10 +43,15 @@ struct SubscriptionResult {
   std::uint32_t renewal_interval_ms = 0;
   LogAnchor anchor;  // The leader's last committed entry. The notices that follow are of its term.
   bool has_other_log = false;  // L3: the log lacks the anchor of a reset, which had no effect.
+  // SP8: the shard's committed splits and the table of the last, if the stream may have a moved
+  // key.
+  std::vector<SplitRecord> children;
+  std::vector<KeyHash> split_hashes;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sent_index, self.has_gap, self.is_refused, self.renewal_interval_ms);
     visit.visit_added(self.anchor, self.has_other_log);
+    visit.visit_added_if(!self.children.empty(), self.children, self.split_hashes);
   }
 };
 

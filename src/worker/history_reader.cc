@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "common/config_keys.h"
 #include "common/instrumentation.h"
 #include "common/keys.h"
 #include "raft/entry_checksum.h"
@@ -101,6 +102,8 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
         entry->get_log_end(cursor.shard).generation == replica.get_state().get_generation();
     start = {entry->boundary, has_same_log ? get_last_index(*entry) + 1 : 1};
   }
+  start.first_later_index = std::max(
+      start.first_later_index, replica.get_state().get_committed().get_split().creation_index + 1);
   ScanStart hinted_start;
   Decoder(cursor.hint)(hinted_start);
   if (cursor.hint == make_hint(cursor, hinted_start) &&
@@ -126,9 +129,10 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
     return make_error(ErrorCode::Overloaded, "{} queries of the history wait", max_job_count);
   }
   for (const ChangeCursor& cursor : query.cursors) {
-    if (!environment_.shards.has_data_shard(cursor.shard)) {
-      return make_error(ErrorCode::InvalidArgument, "shard={} is not below shard_count={}",
-                        cursor.shard, environment_.shards.get_data_shard_count());
+    // The reader may know a child before this node does.
+    if (cursor.shard == environment_.shards.get_metadata_shard() ||
+        to_integer(cursor.shard) > max_shard_count) {
+      return make_error(ErrorCode::InvalidArgument, "shard={} is no data shard", cursor.shard);
     }
   }
   const auto pending = std::make_shared<PendingQuery>(
@@ -157,8 +161,11 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
 // A deposed leader can serve for a while, and lacks the writes that its successor has acknowledged.
 // A strong read completes only if a quorum is in the term of its reply after the read began (S5).
 void HistoryReader::confirm_leader(ChangeCursor& cursor, std::function<void()> callback) {
-  if (probe_keys_.empty()) {
-    probe_keys_ = environment_.shards.make_key_per_shard();
+  // The client's table has a split as soon as that has committed.
+  if (const ShardTable& shards = environment_.client.get_shard_table();
+      probe_keys_.size() != shards.get_id_count()) {
+    probe_keys_ = shards.make_key_per_shard();
+    probe_keys_.resize(shards.get_id_count());
   }
   const auto probe = std::make_shared<Request>();
   probe->get_field(std::string(history_probe_prefix) + probe_keys_[to_integer(cursor.shard)],
@@ -202,6 +209,13 @@ void HistoryReader::add_shard(Job& job, const Replica& replica, const ChangeCurs
     job.page.withheld_shards.push_back(cursor.shard);
   } else {
     job.scans[cursor.shard] = make_scan(replica, cursor, job.filter.start_time_ms);
+    for (const SplitRecord& child : replica.get_state().get_committed().get_split().children) {
+      if (!job.filter.reads_entries &&
+          (!job.filter.is_whole_key || child.range.has_hash(get_key_hash(job.filter.key_prefix)))) {
+        job.page.children.push_back(
+            {cursor.shard, environment_.shards.get_child(child.number), child.index});
+      }
+    }
     if (const ShardLeader* const leader = replica.get_leader()) {
       job.page.leaders.push_back(
           {cursor.shard, replica.get_term(),

@@ -92,7 +92,7 @@ class HistoryReader {
   const ReplicaSet& replicas_;
   std::deque<Job> jobs_;
   std::size_t pending_query_count_ = 0;
-  std::vector<std::string> probe_keys_;  // By shard, from the first confirmation on.
+  std::vector<std::string> probe_keys_;  // By shard, in the table of the last confirmation.
   bool is_reading_ = false;              // For the first job.
   std::uint64_t hint_secret_ = 0;        // Only hints of this process name a boundary of its WAL.
   Instant next_read_time_;

@@ -80,6 +80,9 @@ bool ReplicaSet::begin_creation(ShardId shard) {
 Replica& ReplicaSet::finish_creation(ShardId shard) {
   unfinished_children_.erase(shard);
   Replica& replica = open_replica(shard);
+  // Z3: the parent's streams resume at the child's first entry.
+  constexpr std::uint32_t retention_ms = 15000;
+  replica.handle_message(environment_.node_id, RetentionNotice{shard, retention_ms});
   for (const auto& [connection, watched_shard] : std::exchange(child_watchers_, {})) {
     if (watched_shard == shard) {
       replica.watch_leader(connection);

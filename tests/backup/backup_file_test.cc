@@ -25,7 +25,7 @@ class BackupFileTest : public testing::Test {
   void write_records(std::size_t record_count, const std::string& value) const {
     BackupWriter writer(path);
     ASSERT_TRUE(writer.create_file().is_ok());
-    ASSERT_TRUE(writer.write_header(/*is_time_imprecise=*/false).is_ok());
+    ASSERT_TRUE(writer.write_header({}).is_ok());
     const std::unique_ptr<RecordSink> sink = writer.make_sink(ShardId{0});
     for (std::size_t index = 0; index < record_count; ++index) {
       ASSERT_TRUE(sink->add_operation({OperationKind::DeleteRecord, get_key(index)}).is_ok());
@@ -82,7 +82,7 @@ TEST_F(BackupFileTest, ReadsOperationsOfSeveralCompressedBlocksInOrder) {
 TEST_F(BackupFileTest, DetectsEveryTruncationAndChangedByte) {
   write_records(3, "value");
   expect_detection_of_damage(*read_file(path, mebibyte));
-  EXPECT_THAT(get_error("TandemKV backup 5\n"), HasSubstr("unsupported format version"));
+  EXPECT_THAT(get_error("TandemKV backup 6\n"), HasSubstr("unsupported format version"));
 }
 
 TEST_F(BackupFileTest, DetectsEveryTruncationAndChangedByteInVersion2) {

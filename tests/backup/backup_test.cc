@@ -430,7 +430,7 @@ TEST(BackupTest, OverwriteKeepsARecordWhoseLargePredecessorHadExpiredAtTheCut) {
   const std::string path = cluster.get_directory() / "backup";
   BackupWriter writer(path);
   ASSERT_TRUE(writer.create_file().is_ok());
-  ASSERT_TRUE(writer.write_header(/*is_time_imprecise=*/false).is_ok());
+  ASSERT_TRUE(writer.write_header({}).is_ok());
   const std::unique_ptr<RecordSink> sink = writer.make_sink(ShardId{0});
   Request later_writes;
   for (const std::string key : {"expired", "incomplete", "unexpired"}) {

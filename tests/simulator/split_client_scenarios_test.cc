@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "simulator/cluster/change_history.h"
 #include "tests/simulator/scenario_fixture.h"
+#include "wire/key_scan.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -67,8 +69,52 @@ class SplitClientScenario : public ScenarioTest {
                                         [](const Envelope&, const auto&) { return true; });
   }
 
+  // The result has the kind of each notification, or the value that it sets.
+  std::shared_ptr<std::vector<std::string>> subscribe_key(const std::string& key) {
+    const auto lines = std::make_shared<std::vector<std::string>>();
+    session_.client->subscribe_key(key, [lines](const Notification& notification) {
+      lines->emplace_back(notification.changes.empty() ? get_notification_name(notification.kind)
+                                                       : notification.changes.front().value);
+    });
+    wait_until("the key is subscribed", [&] { return !lines->empty(); });
+    lines->clear();
+    return lines;
+  }
+  void add_coins(const std::vector<std::string>& keys) {
+    SimulatedClient& client = cluster_->create_client({});
+    const TestSession session{&client, client.open_session()};
+    for (const std::string& key : keys) {
+      ASSERT_TRUE(execute_request(session, make_addition(key)).is_ok());
+    }
+    run_for(100ms);
+  }
+  // Returns the values of each key, and the cursors at the end.
+  std::map<std::string, std::string> read_history(const ChangeFilter& filter,
+                                                  std::vector<ChangeCursor>& cursors) {
+    std::map<std::string, std::string> values;
+    ChangeFeed feed(
+        filter, cursors, /*follows_log=*/false,
+        [&](const LoggedWrite& write) {
+          values[std::string(write.key)] += write.changes.at(0).value;
+        },
+        [&](ShardId shard, const HistoryGap&) {
+          ADD_FAILURE() << "gap in shard " << to_integer(shard);
+        });
+    // One node reads both logs in the order of its WAL, but the shards' leaders may differ.
+    run_change_feed(*cluster_, feed, 20s, [&] {
+      if (const std::vector<ChangeCursor> present = feed.list_cursors(); present.size() > 1) {
+        const ShardState& child = wait_for_leader(child_shard).get_state(child_shard);
+        EXPECT_GT(present.front().next_index, child.get_committed().get_split().creation_index);
+      }
+      return false;
+    });
+    cursors = feed.list_cursors();
+    return values;
+  }
+
   const std::string lower_key_ = find_key({0, middle_hash - 1});
-  const std::string upper_key_ = find_key({middle_hash, UINT32_MAX});
+  const std::string upper_key_ = find_key({middle_hash, middle_hash / 2 * 3 - 1});
+  const std::string last_key_ = find_key({middle_hash / 2 * 3, UINT32_MAX}, 1);
   TestSession session_;
   std::uint32_t split_count_ = 0;
 };
@@ -332,6 +378,164 @@ TEST_F(SplitClientScenario, ScanOfTagFollowsItToChild) {
 
   EXPECT_THAT(second_page.results.at(0).elements, testing::ElementsAre(prefix + "b"));
   EXPECT_EQ(second_page.results.at(0).value, std::nullopt);
+}
+
+TEST_F(SplitClientScenario, SplitChangesVersionOfKeyPrefix) {
+  start_with_session();
+  const TestSession session{session_.client, session_.client->open_unrecorded_session()};
+  const auto read_version = [&] {
+    Request request(Consistency::Strong);
+    request.permit_reserved_keys().add_operation(
+        {OperationKind::GetKeyPrefixVersion, lower_key_, "player:"});
+    return execute_request(session, request).results.at(0).value.value();
+  };
+  const std::string version = read_version();
+  EXPECT_TRUE(is_prefix_version_of_table(version, ShardTable(1)));
+  split_shard();
+  add_coins({upper_key_});
+
+  Request rollback(Consistency::Strong);
+  rollback.permit_reserved_keys().add_operation(
+      {OperationKind::RequireKeyPrefixVersion, lower_key_, "player:", version});
+  EXPECT_EQ(execute_request(session, rollback.set_field(lower_key_, "item", "sword")).status.code,
+            ErrorCode::ConditionFailed);
+  EXPECT_FALSE(is_prefix_version_of_table(read_version(), ShardTable(1)));
+  replace_leader();
+  EXPECT_FALSE(is_prefix_version_of_table(read_version(), ShardTable(1)));
+}
+
+TEST_F(SplitClientScenario, NewPrepareWaitsWhileLockPostponesSplit) {
+  options_.shard_count = 2;
+  start_with_session();
+  constexpr KeyHash first_hash = middle_hash / 2;
+  const auto make_trade = [&](int index) {
+    return make_addition(find_key({first_hash, middle_hash - 1}, index))
+        .increment_field(find_key({middle_hash, UINT32_MAX}, index), "coins", 1);
+  };
+  const TestSession other_session = open_session();
+  const FilterId filter = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+  ASSERT_TRUE(execute_request(session_, make_trade(0)).is_ok());
+  ASSERT_EQ(append_split(first_shard, first_hash).code, ErrorCode::Conflict);
+  const PendingReply held_reply = submit_request(other_session, make_trade(1));
+  run_for(10ms);
+  EXPECT_FALSE(held_reply->has_value());
+  EXPECT_EQ(wait_for_leader()
+                .find_replica(first_shard)
+                ->get_leader()
+                ->get_latest()
+                .get_locks()
+                .get_items()
+                .size(),
+            1);
+
+  // The old lock outlasts the wait, which therefore ends.
+  run_for(50ms);
+  ASSERT_TRUE(held_reply->has_value());
+  EXPECT_TRUE(wait_for_reply(held_reply).is_ok());
+  get_network().remove_filter(filter);
+}
+
+TEST_F(SplitClientScenario, SubscriptionContinuesAtChild) {
+  start_with_session();
+  const auto lower_lines = subscribe_key(lower_key_);
+  const auto upper_lines = subscribe_key(upper_key_);
+  add_coins({lower_key_, upper_key_});
+  ASSERT_EQ(append_split().message, "");
+  add_coins({upper_key_, lower_key_, upper_key_});
+
+  EXPECT_THAT(*lower_lines, testing::ElementsAre("1", "2"));
+  EXPECT_THAT(*upper_lines, testing::ElementsAre("1", "2", "3"));
+}
+
+TEST_F(SplitClientScenario, SubscriptionThatMissesTwoSplitsReadsEachLog) {
+  start_with_session();
+  const auto upper_lines = subscribe_key(upper_key_);
+  const auto last_lines = subscribe_key(last_key_);
+  const FilterId filter = filter_messages<ChangeNotice>(
+      FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
+  const FilterId request_filter = filter_requests(FilterAction::Drop, RequestKind::Subscribe);
+  add_coins({upper_key_, last_key_});
+  split_shard();
+  add_coins({upper_key_, last_key_});
+  split_shard(child_shard, middle_hash / 2 * 3);
+  add_coins({upper_key_, last_key_});
+  get_network().remove_filter(filter);
+  get_network().remove_filter(request_filter);
+  replace_leader();
+  wait_until(
+      "all changes have arrived",
+      [&] { return upper_lines->size() >= 3 && last_lines->size() >= 3; }, 5s);
+  run_for(100ms);
+
+  EXPECT_THAT(*upper_lines, testing::ElementsAre("1", "2", "3"));
+  EXPECT_THAT(*last_lines, testing::ElementsAre("1", "2", "3"));
+}
+
+TEST_F(SplitClientScenario, MovedTopicJoinsStreamThatIsAhead) {
+  start_with_session();
+  const auto old_lines = subscribe_key(upper_key_);
+  const FilterId filter = filter_messages<ChangeNotice>(
+      FilterAction::Drop,
+      [](const Envelope&, const auto& notice) { return notice.shard == first_shard; });
+  split_shard();
+  ASSERT_TRUE(execute_request(session_, make_addition(upper_key_)).is_ok());
+  const auto new_lines = subscribe_key(last_key_);
+  add_coins({last_key_, upper_key_, last_key_});
+  ASSERT_THAT(*old_lines, testing::IsEmpty());
+  get_network().remove_filter(filter);
+  replace_leader();
+  wait_until(
+      "the changes have arrived", [&] { return old_lines->size() >= 2; }, 5s);
+  add_coins({last_key_});
+
+  EXPECT_THAT(*old_lines, testing::ElementsAre("1", "2"));
+  EXPECT_THAT(*new_lines, testing::ElementsAre("1", "2", "3"));
+}
+
+TEST_F(SplitClientScenario, NewSubscriptionWithOldTableStartsAtChild) {
+  start_with_session();
+  split_shard();
+  add_coins({upper_key_});
+  const auto lines = subscribe_key(upper_key_);
+  add_coins({upper_key_});
+
+  EXPECT_THAT(*lines, testing::ElementsAre("2"));
+}
+
+TEST_F(SplitClientScenario, HistoryHasEachKeysWritesInOrderAcrossSplits) {
+  using Values = std::map<std::string, std::string>;
+  options_.settings.history_retention = 1h;
+  options_.settings.wal_segment_bytes = 4096;  // A page has a quarter of it.
+  start_cluster();
+  const std::vector keys{lower_key_, upper_key_, last_key_};
+  add_coins(keys);
+  std::vector<ChangeCursor> cursors{{first_shard, 1}};
+  EXPECT_EQ(read_history({"player:"}, cursors).size(), 3);
+  // The parent's next writes then take more pages than the child's.
+  add_coins(std::vector<std::string>(100, "filler"));
+  add_coins(keys);
+  split_shard();
+  add_coins(keys);
+  run_for(1s);
+  const std::int64_t time_ms = wait_for_leader().get_node().get_wall_time_ms();
+  run_for(1s);
+  add_coins(keys);
+  split_shard(child_shard, middle_hash / 2 * 3);
+  add_coins(keys);
+
+  EXPECT_EQ(read_history({"player:"}, cursors),
+            (Values{{lower_key_, "2345"}, {upper_key_, "2345"}, {last_key_, "2345"}}));
+  add_coins({last_key_});
+  EXPECT_EQ(read_history({"player:"}, cursors), (Values{{last_key_, "6"}}));
+  cursors = {{first_shard, 1}};
+  EXPECT_EQ(read_history({upper_key_, /*is_whole_key=*/true}, cursors),
+            (Values{{upper_key_, "12345"}}));
+  EXPECT_EQ(cursors.size(), 2);
+  cursors = {{first_shard, 0}};
+  EXPECT_EQ(read_history({.start_time_ms = time_ms}, cursors),
+            (Values{{lower_key_, "45"}, {upper_key_, "45"}, {last_key_, "456"}}));
+  cursors = {{first_shard, 0}};
+  EXPECT_EQ(read_history({"player:"}, cursors).at(last_key_), "123456");
 }
 
 TEST_F(SplitClientScenario, ClientOfPreviousReleaseIsRefusedAfterSplit) {

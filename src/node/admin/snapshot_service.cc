@@ -190,6 +190,7 @@ void SnapshotService::prepare_snapshots(const Request& request) {
   nlohmann::json reply = describe_time(node_);
   reply.update({{"is_ready", is_ready},
                 {"has_leader", !get_serving_leaders().empty()},
+                {"split_count", node_.get_shard_table().get_split_count()},
                 {"epoch", node_.get_links().get_highest_epoch()}});
   request.responder.send_json(reply);
 }
@@ -257,9 +258,16 @@ void SnapshotService::append_markers(const Request& request) {
 
 void SnapshotService::list_snapshots(const Request& request) {
   nlohmann::json items = nlohmann::json::array();
+  std::vector<KeyHash> split_hashes;  // That of each snapshot is a prefix of it.
   for (const auto& [shard, snapshot] : request.set.snapshots) {
+    const SplitState& split = snapshot.frozen.control_state.get_split();
+    if (split.split_hashes.size() > split_hashes.size()) {
+      split_hashes = split.split_hashes;
+    }
     items.push_back(describe_marker(shard, snapshot.frozen.position));
-    items.back().update({{"transaction_hash", snapshot.transaction_hash},
+    items.back().update({{"last_hash", split.range.last},
+                         {"split_count", split.split_hashes.size()},
+                         {"transaction_hash", snapshot.transaction_hash},
                          {"is_intact", snapshot.frozen.condition == CellCondition::Intact}});
     if (snapshot.hashes) {
       items.back().update(describe_hashes(*snapshot.hashes));
@@ -268,7 +276,7 @@ void SnapshotService::list_snapshots(const Request& request) {
       items.back()["error"] = describe_read_timeout();
     }
   }
-  request.responder.send_json({{"snapshots", std::move(items)}});
+  request.responder.send_json({{"snapshots", std::move(items)}, {"split_hashes", split_hashes}});
 }
 
 void SnapshotService::hash_snapshots(const Request& request) {

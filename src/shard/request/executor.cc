@@ -30,6 +30,7 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
   CHECK_INVARIANT(state.get_applied_index() == raft.get_commit_index(),
                   "applied_index={} of shard={} is behind commit_index={}",
                   state.get_applied_index(), raft.get_shard(), raft.get_commit_index());
+  versions_.set_split_count(latest_.get_split().split_hashes.size());
   for (const auto& [transaction, lock] : latest_.get_locks().get_items()) {
     pending_additions_.add_prepare(lock.prepared_effects);
   }
@@ -49,6 +50,9 @@ void Executor::add_pending_entry(const Entry& entry, std::string_view stored_ent
     pending_additions_.remove_prepare(latest_.get_locks().find_item(transaction)->prepared_effects);
   }
   latest_.apply_entry(entry, index);
+  if (entry.kind == EntryKind::Split) [[unlikely]] {
+    versions_.set_split_count(latest_.get_split().split_hashes.size());
+  }
   unassigned_keys_.add_entry(entry);
   client_table_.set_byte_count(latest_.get_client_bytes());
   versions_.add_effects(stored_entry.substr(stored_entry.size() - entry.effects.size()), index,

@@ -14,6 +14,8 @@
 namespace tandemkv {
 namespace {
 
+constexpr Duration max_prepare_hold = std::chrono::milliseconds(20);
+constexpr Duration prepare_hold_interval = 10 * max_prepare_hold;
 constexpr Demand held_reply{.holds_reply = true};
 constexpr Demand control_entry{.entry = AdmissionClass::Control};
 
@@ -110,7 +112,27 @@ void RequestRules::handle_commit() {
   }
 }
 
+void RequestRules::hold_prepares(KeyHash first_hash) {
+  const Instant now = environment_.clock.get_time();
+  if (!hold_start_time_ || now >= *hold_start_time_ + prepare_hold_interval) {
+    hold_start_time_ = now;
+    first_held_hash_ = first_hash;
+  } else if (now >= *hold_start_time_ + max_prepare_hold) {
+    release_prepares();
+  }
+}
+
+void RequestRules::release_prepares() {
+  if (std::exchange(first_held_hash_, std::nullopt)) {
+    queues_.wake_admission_queue();
+    environment_.work_scheduler.schedule_waiters(raft_.get_shard());
+  }
+}
+
 void RequestRules::run_timers() {
+  if (first_held_hash_ && environment_.clock.get_time() >= *hold_start_time_ + max_prepare_hold) {
+    release_prepares();
+  }
   if (has_fence_waiter_ && environment_.clock.get_time() >= next_fence_time_) {
     has_fence_waiter_ = false;
     queues_.wake_admission_queue();
@@ -304,6 +326,14 @@ void RequestRules::run_write(Attempt& attempt) {
     return;
   }
   if (refuse_moved_keys(attempt)) {
+    return;
+  }
+  if (first_held_hash_ && request.kind == RequestKind::Prepare &&
+      absl::c_any_of(attempt.operations, [&](const Operation& operation) {
+        return get_key_hash(operation.key) >= first_held_hash_;
+      })) [[unlikely]] {
+    COVER_BRANCH("SP2_prepare_held");
+    gate_.await_admission(attempt);
     return;
   }
   // T7: no decision would follow, so the lock would stay until T4 frees it.

@@ -34,6 +34,10 @@ class RequestRules {
   void run_attempt(Attempt& attempt);
   void handle_commit();
   void run_timers();
+  // SP2: call while a lock keeps the hashes from first_hash on from moving. New locks of such keys
+  // could overlap for ever, so their prepares wait for a short time, at long intervals.
+  void hold_prepares(KeyHash first_hash);
+  void release_prepares();
   // S4: a witness has held the record of id for a long time.
   void cancel_stale_record(const RequestId& id);
 
@@ -77,7 +81,9 @@ class RequestRules {
   std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
   std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
   Instant next_fence_time_;
-  bool has_fence_waiter_ = false;  // In the admission queue, until next_fence_time_.
+  std::optional<KeyHash> first_held_hash_;  // The prepares are in the admission queue.
+  std::optional<Instant> hold_start_time_;  // Of the last such wait.
+  bool has_fence_waiter_ = false;           // In the admission queue, until next_fence_time_.
   std::function<void(const Attempt&)> handle_subscription_;
 };
 

@@ -111,9 +111,11 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       break;
     case EntryKind::Split: {
       auto detail = decode_trusted<SplitDetail>(entry.detail);
-      split_ = {{split_.range.first, detail.child_range.first - 1},
-                index,
-                std::move(detail.split_hashes)};
+      split_.range.last = detail.child_range.first - 1;
+      split_.index = index;
+      split_.children.push_back(
+          {static_cast<std::uint32_t>(detail.split_hashes.size()), index, detail.child_range});
+      split_.split_hashes = std::move(detail.split_hashes);
       entry_epoch_ = std::max(entry_epoch_, detail.epoch);
       has_extensions_ = true;
       break;
@@ -140,7 +142,7 @@ ControlState ControlState::make_child_state(const SplitDetail& detail) const {
   child.view_ = view_;
   child.entry_epoch_ = entry_epoch_;
   child.past_mismatches_ = past_mismatches_;
-  child.split_ = {detail.child_range, 0, detail.split_hashes};
+  child.split_ = {detail.child_range, 0, detail.split_hashes, split_.index};
   child.has_extensions_ = true;
   return child;
 }

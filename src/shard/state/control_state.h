@@ -15,6 +15,7 @@
 #include "shard/integrity/unreplayed_requests.h"
 #include "shard/state/client_table.h"
 #include "shard/state/entry.h"
+#include "wire/split_record.h"
 
 namespace tandemkv {
 
@@ -58,6 +59,8 @@ struct SplitState {
   HashRange range;
   LogIndex index = 0;                 // Of the shard's last split entry, or 0.
   std::vector<KeyHash> split_hashes;  // Of that entry, or of the one that created the shard.
+  LogIndex creation_index = 0;        // Of the parent's entry that created the shard, or 0.
+  std::vector<SplitRecord> children;  // In the order of the log.
 
   [[nodiscard]] bool has_moved_key(std::string_view key) const {
     return index != 0 && get_key_hash(key) > range.last;
@@ -68,7 +71,7 @@ struct SplitState {
            });
   }
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.range, self.index, self.split_hashes);
+    visit(self.range, self.index, self.split_hashes, self.creation_index, self.children);
   }
 };
 
