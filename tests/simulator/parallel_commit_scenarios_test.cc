@@ -189,18 +189,45 @@ TEST_F(ParallelCommitScenario, ReportsNoFalseConditionWhileDependencyCanBeLost) 
 TEST_F(ParallelCommitScenario, CommitNoticeWaitsForARequestThatIsAnsweredAtOnce) {
   start_trader();
   run_for(1s);
-  int notice_count = 0;
-  filter_messages<CommitNotice>(FilterAction::Drop, [&](const Envelope&, const auto&) {
-    ++notice_count;
-    return false;
-  });
+  const auto notice_count = count_messages<CommitNotice>([](auto&, auto&) { return true; });
   ASSERT_TRUE(execute_request(trader_, make_set(Causal, "position", "market")).is_ok());
   run_for(50ms);
 
   ASSERT_TRUE(execute_request(trader_, make_trade()).is_ok());
-  EXPECT_EQ(notice_count, 0);
+  EXPECT_EQ(*notice_count, 0);
   ASSERT_TRUE(execute_request(trader_, make_get(Causal, "position")).is_ok());
-  EXPECT_EQ(notice_count, 1);
+  EXPECT_EQ(*notice_count, 1);
+}
+
+TEST_F(ParallelCommitScenario, SecondReplyToPrepareWaitsForTheReplyToItsDecision) {
+  start_trader();
+  ASSERT_TRUE(execute_request(trader_, make_trade()).is_ok());
+  run_for(1s);
+  const auto reply_count = count_messages<ClientReply>([&](const Envelope& envelope, auto& reply) {
+    return envelope.destination == &trader_.get_host() && reply.kind == ReplyKind::Committed;
+  });
+  const auto get_commit_index = [&] {
+    return wait_for_leader().get_replica(first_shard).get_raft_state().get_commit_index();
+  };
+  // The prepares are replicated before the decisions arrive, and commit after that.
+  const FilterId decisions = filter_requests(FilterAction::Stall, RequestKind::CommitTransaction);
+  const FilterId acknowledgements =
+      filter_messages<StreamReply>(FilterAction::Stall, [](auto&, auto&) { return true; });
+  ASSERT_TRUE(execute_request(trader_, make_trade()).used_fast_path);
+  run_for(15ms);
+  const FilterId first_appends = drop_appends(first_shard);
+  const FilterId second_appends = drop_appends(second_shard);
+  get_network().remove_filter(decisions);
+  run_for(5ms);
+  const LogIndex commit_index = get_commit_index();
+  get_network().remove_filter(acknowledgements);
+  wait_until("the prepare has committed", [&] { return get_commit_index() > commit_index; });
+  run_for(5ms);
+
+  EXPECT_EQ(*reply_count, 0);
+  get_network().remove_filter(first_appends);
+  get_network().remove_filter(second_appends);
+  wait_until("both shards have answered twice", [&] { return *reply_count == 4; });
 }
 
 TEST_F(ParallelCommitScenario, ReadsOwnTradeThatCarriedCommittedDependency) {

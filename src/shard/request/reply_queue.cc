@@ -79,6 +79,16 @@ void ReplyQueue::queue_reply(ReplyAddress address, ClientReply reply, LogIndex i
                        get_waiting_pool(0, reply.result.size()), reply.result.size())});
 }
 
+void ReplyQueue::postpone_reply(ConnectionId connection, LogIndex index, LogIndex later_index) {
+  if (const auto item = pending_replies_.lower_bound(index);
+      item != pending_replies_.end() && item->first == index &&
+      item->second.address.connection == connection) {
+    PendingReply pending = std::move(item->second);
+    pending_replies_.erase(item);
+    pending_replies_.emplace(later_index, std::move(pending));
+  }
+}
+
 void ReplyQueue::handle_commit() {
   auto item = pending_replies_.begin();
   for (; item != pending_replies_.end() && item->first <= raft_.get_commit_index(); ++item) {

@@ -32,6 +32,8 @@ class ReplyQueue {
   // The first of these expedites the commit, and the second leaves it to the batch window.
   void send_reply_after_commit(ReplyAddress address, const ClientReply& reply, LogIndex index);
   void queue_reply(ReplyAddress address, ClientReply reply, LogIndex index);
+  // A reply to connection that awaits index waits for later_index instead.
+  void postpone_reply(ConnectionId connection, LogIndex index, LogIndex later_index);
 
   void handle_commit();
   // These two do not use the RaftLeader, which may be destroyed.

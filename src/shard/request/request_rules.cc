@@ -672,7 +672,12 @@ void RequestRules::run_decision(Attempt& attempt) {
   }
   const bool has_blocked_part = is_abort && locks_.has_lock_waiter(transaction);
   if (has_lock) {
+    const LogIndex prepare_index = latest_.get_locks().find_item(transaction)->index;
     executor_.execute_decision(attempt.request);
+    // The client has the vote, so the prepare's second reply can share the decision's packet.
+    if (!is_abort) {
+      replies_.postpone_reply(attempt.connection, prepare_index, log_.get_last_index());
+    }
     locks_.remove_holder(transaction);
   } else if (is_abort) {
     queues_.abort_prepares(transaction);
