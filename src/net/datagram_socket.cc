@@ -126,7 +126,38 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_for_node(const Endp
              endpoint.address_bytes) != 0) {
     return make_socket_error("cannot bind the UDP port", errno);
   }
+  if (Status status = socket.tracks_local_host_ ? Status() : socket.open_sender();
+      !status.is_ok()) {
+    return status;
+  }
   return result;
+}
+
+// The end of each send wakes the socket's epoll entry, and shares cache lines with the cores that
+// deliver input. A second socket saves 5% of a packet's cost (journal/network/packet-count.md). It
+// is connected to its own address, so all packets and ICMP errors still reach the first one.
+Status DatagramSocket::open_sender() {
+  Result<std::unique_ptr<DatagramSocket>> result = open_for_client(is_ipv4_);
+  if (!result.is_ok()) {
+    return result.get_status();
+  }
+  DatagramSocket& sender = **result;
+  const auto permit_sharing = [&](int value) {
+    set_option(SOL_SOCKET, SO_REUSEADDR, value);
+    sender.set_option(SOL_SOCKET, SO_REUSEADDR, value);
+  };
+  SocketAddress own_address{};
+  auto* const address = reinterpret_cast<sockaddr*>(&own_address);
+  socklen_t address_bytes = sizeof own_address;
+  permit_sharing(1);
+  if (::getsockname(get_descriptor(), address, &address_bytes) != 0 ||
+      ::bind(sender.get_descriptor(), address, address_bytes) != 0 ||
+      ::connect(sender.get_descriptor(), address, address_bytes) != 0) {
+    return make_socket_error("cannot open a second socket on the UDP port", errno);
+  }
+  permit_sharing(0);
+  sender_ = std::move(sender.descriptor_);
+  return {};
 }
 
 std::size_t DatagramSocket::get_receive_buffer_bytes() const {
@@ -208,10 +239,10 @@ std::span<char> DatagramSocket::add_packet(const DatagramAddress& address, std::
 }
 
 void DatagramSocket::send_packets() {
+  const int descriptor = sender_.is_open() ? sender_.get_number() : get_descriptor();
   bool has_failed = false;
   for (std::size_t index = 0; index < output_count_;) {
-    const int count =
-        ::sendmmsg(get_descriptor(), &output_headers_[index], output_count_ - index, 0);
+    const int count = ::sendmmsg(descriptor, &output_headers_[index], output_count_ - index, 0);
     // Before Linux 6.11, segmentation needs a device that computes checksums.
     has_segmentation_ &= count >= 0 || errno != EIO;
     // The first failure may only report the ICMP error of an earlier send.

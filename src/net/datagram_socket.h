@@ -73,6 +73,7 @@ class DatagramSocket {
   static constexpr std::size_t max_message_bytes = 52 * max_packet_bytes;
 
   explicit DatagramSocket(bool is_ipv4);
+  Status open_sender();
   void set_option(int level, int name, int value);
   void prepare_input(std::size_t index);
   void add_message(const DatagramAddress& address, char* bytes);
@@ -80,6 +81,7 @@ class DatagramSocket {
 
   const bool is_ipv4_;
   FileDescriptor descriptor_;
+  FileDescriptor sender_;  // If it is open, it sends in place of descriptor_.
   // The socket has a wildcard address, so a reply must name the one that the client knows.
   bool tracks_local_host_ = false;
   bool has_segmentation_ = true;  // Consecutive packets to one address pass the stack as one.

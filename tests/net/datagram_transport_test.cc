@@ -84,6 +84,35 @@ TEST_F(DatagramTransportTest, RepliesFromTheAddressOfAWildcardSocketThatTheClien
   }
 }
 
+TEST_F(DatagramTransportTest, NodeSharesItsPortWithNoOtherSocket) {
+  start_server();
+  const Endpoint endpoint = *parse_endpoint(get_address());
+  const FileDescriptor other(::socket(AF_INET, SOCK_DGRAM, 0));
+  const int is_enabled = 1;
+  ::setsockopt(other.get_number(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+
+  EXPECT_EQ(::bind(other.get_number(), reinterpret_cast<const sockaddr*>(&endpoint.address),
+                   endpoint.address_bytes),
+            -1);
+  EXPECT_EQ(errno, EADDRINUSE);
+}
+
+TEST_F(DatagramTransportTest, NodeGetsTheIcmpErrorOfAPacketThatItHasSent) {
+  const auto node = DatagramSocket::open_for_node(*parse_endpoint("127.0.0.1:0"));
+  const std::uint16_t closed_port = get_local_port(FileDescriptor(
+      ::dup((*DatagramSocket::open_for_node(*parse_endpoint("127.0.0.1:0")))->get_descriptor())));
+  const Endpoint closed_endpoint = *parse_endpoint(fmt::format("127.0.0.1:{}", closed_port));
+  write_header(
+      (*node)->add_packet(make_datagram_address(closed_endpoint), sizeof(PacketHeader)).data(),
+      PacketHeader{PacketType::Reset});
+  (*node)->send_packets();
+
+  std::span<const char> sent_packet;
+  EXPECT_TRUE(
+      run_until(loop_, [&] { return !sent_packet.empty() || (*node)->take_error(sent_packet); }));
+  EXPECT_EQ(sent_packet.size(), sizeof(PacketHeader));
+}
+
 // The IPv6 socket of a client also receives IPv4 packets, and it has no socket for their answers.
 TEST_F(DatagramTransportTest, ClientIgnoresPacketOfAnotherAddressFamily) {
   const auto node_socket = DatagramSocket::open_for_node(*parse_endpoint("[::1]:0"));
