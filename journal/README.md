@@ -70,6 +70,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [event-loop-and-sockets](network/event-loop-and-sockets.md): The event loop and the socket layer
 - [tcp-or-udp](network/tcp-or-udp.md): TCP or UDP for thousands of clients
 - [datagram-path](network/datagram-path.md): Streams over UDP for clients, with two packets per exchange
+- [packet-count](network/packet-count.md): The roofline of a datagram, and the packets that an operation does not need
 - [fan-in](network/fan-in.md): The cost of fan-in, and connection storms
 - [core-pinning](network/core-pinning.md): Pinning event loops to cores
 - [small-nodes](network/small-nodes.md): The floor and the CPU time of nodes with thousands of clients

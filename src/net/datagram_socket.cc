@@ -134,8 +134,8 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_for_node(const Endp
 }
 
 // The end of each send wakes the socket's epoll entry, and shares cache lines with the cores that
-// deliver input. A second socket saves 5% of a packet's cost (journal/network/packet-count.md). It
-// is connected to its own address, so all packets and ICMP errors still reach the first one.
+// deliver input. A second socket saves 5% of the cost of a send (journal/network/packet-count.md).
+// It is connected to its own address, so all packets and ICMP errors still reach the first one.
 Status DatagramSocket::open_sender() {
   Result<std::unique_ptr<DatagramSocket>> result = open_for_client(is_ipv4_);
   if (!result.is_ok()) {
