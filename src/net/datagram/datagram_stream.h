@@ -90,7 +90,12 @@ class DatagramStream {
     return timeout_count_ >= max_timeout_count && (is_blocked_ || !is_inbound_);
   }
 
-  void prefetch_output() const { buffer_.prefetch_start(); }
+  void prefetch_output() const {
+    buffer_.prefetch_start();
+    if (cipher_) {
+      prefetch_bytes(cipher_.get(), 128);  // Its keys.
+    }
+  }
   // Sends the prefix of bytes that the window permits, and returns its size.
   std::size_t write_bytes(DatagramContext& context, std::string_view bytes);
   // Decrypts packet in place. Returns nothing if it is malformed, forged, or older than another.
