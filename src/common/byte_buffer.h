@@ -7,6 +7,8 @@
 #include <string_view>
 #include <utility>
 
+#include "common/yield_point.h"
+
 namespace tandemkv {
 
 // A growable byte array whose spare capacity is writable and never zero-filled.
@@ -51,7 +53,14 @@ class ByteBuffer {
   [[gnu::noinline]] void grow_capacity(std::size_t min_capacity) {
     capacity_ = std::max({min_capacity, capacity_ * 2, std::size_t{64}});
     auto data = std::make_unique_for_overwrite<char[]>(capacity_);
-    std::copy_n(data_.get(), size_, data.get());
+    // In pieces, so that a background thread returns the event loop's core meanwhile.
+    constexpr std::size_t piece_bytes = 64 * 1024;
+    for (std::size_t offset = 0; offset < size_; offset += piece_bytes) {
+      if (offset > 0) {
+        yield_for_bytes(piece_bytes);
+      }
+      std::copy_n(data_.get() + offset, std::min(piece_bytes, size_ - offset), data.get() + offset);
+    }
     data_ = std::move(data);
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,9 +14,18 @@ class YieldHandler {
   virtual void yield_core() = 0;
 };
 
+// The threads other than background threads that wait for a PriorityMutex.
+struct LockWaiters {
+  std::atomic<int> count = 0;
+  const LockWaiters* outer = nullptr;  // Of the mutex that the holder has locked before this one.
+
+  [[nodiscard]] bool has_any() const { return count > 0 || (outer != nullptr && outer->has_any()); }
+};
+
 struct YieldState {
   YieldHandler* handler = nullptr;  // Null except in background threads.
   std::int64_t remaining_units = INT64_MAX;
+  const LockWaiters* lock_waiters = nullptr;  // Of the mutex that the thread has locked last.
 };
 inline constinit thread_local YieldState thread_yield_state;
 
@@ -25,7 +35,8 @@ inline constexpr std::int64_t units_per_yield_check = 128;
 
 // Every loop of background work calls this, since the kernel would let the thread keep the event
 // loop's core until its next tick, up to 10 ms later. It has no effect in other threads.
-// Precondition: the caller holds no lock that the event loop or a load takes.
+// Precondition: the caller holds no lock that the event loop, the WAL or a load takes, other than a
+// PriorityMutex.
 inline void yield_if_due(std::size_t unit_count = 1) {
   YieldState& state = thread_yield_state;
   state.remaining_units -= static_cast<std::int64_t>(unit_count);

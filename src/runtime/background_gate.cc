@@ -46,7 +46,9 @@ void BackgroundGate::yield_core() {
   while (::sched_getcpu() == loop_core_) {
     const std::uint32_t opening_count = opening_count_;
     const std::uint64_t iteration = iteration_count_;
-    if (iteration == stalled_iteration_ || is_open()) {
+    const LockWaiters* const waiters = thread_yield_state.lock_waiters;
+    if (iteration == stalled_iteration_ || (waiters != nullptr && waiters->has_any()) ||
+        is_open()) {
       return;
     }
     ++parked_count_;

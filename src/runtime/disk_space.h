@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/disk_budget.h"
+#include "common/priority_mutex.h"
 #include "runtime/file_descriptor.h"
 
 namespace tandemkv {
@@ -48,7 +49,7 @@ class DiskSpace {
   const std::filesystem::path wal_directory_;
   const std::filesystem::path store_directory_;
 
-  std::mutex file_mutex_;  // Guards the members below, and is held during I/O.
+  PriorityMutex file_mutex_;  // Guards the members below, and is held during I/O.
   FileDescriptor reserve_file_;
   std::uint64_t reserve_bytes_ = 0;
   std::uint64_t target_reserve_bytes_ = 0;

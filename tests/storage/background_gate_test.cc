@@ -7,6 +7,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "common/priority_mutex.h"
 #include "runtime/core_affinity.h"
 #include "store/store_batch.h"
 #include "tests/storage/store_support.h"
@@ -174,6 +175,59 @@ TEST_F(BackgroundGateTest, ThreadOnAnotherCoreIgnoresGate) {
   ASSERT_EQ(::pthread_setaffinity_np(thread_.native_handle(), sizeof core_set, &core_set), 0);
   gate_.grant_due_slice();
   expect_running_thread();
+}
+
+TEST_F(BackgroundGateTest, HolderOfAwaitedMutexDoesNotPark) {
+  PriorityMutex outer_mutex;
+  PriorityMutex inner_mutex;
+  std::atomic<bool> is_locked = false;
+  std::atomic<bool> may_finish = false;
+  start_thread([&] {
+    if (!is_locked) {
+      const std::lock_guard outer_lock(outer_mutex);
+      const std::lock_guard inner_lock(inner_mutex);
+      is_locked = true;
+      for (int remaining_count = 1000; remaining_count > 0; remaining_count -= may_finish ? 1 : 0) {
+        yield_before_long_step();
+      }
+    }
+  });
+  gate_.begin_wait(1h);
+  EXPECT_TRUE(wait_until([&] { return is_locked.load(); }));
+  gate_.end_wait();
+  expect_parked_thread();
+  may_finish = true;
+  std::atomic<bool> has_acquired = false;
+  std::jthread waiter([&] {
+    const std::lock_guard lock(outer_mutex);
+    has_acquired = true;
+  });
+  // A wait without a duration wakes the holder, and leaves the gate closed.
+  EXPECT_TRUE(wait_until([&] {
+    gate_.begin_wait(0us);
+    return has_acquired.load();
+  }));
+  gate_.begin_wait(1h);
+  waiter.join();
+  thread_ = {};
+}
+
+TEST(YieldPointTest, GrowingBufferYieldsWhileItCopies) {
+  struct CountingHandler final : YieldHandler {
+    void yield_core() override { ++yield_count; }
+    std::size_t yield_count = 0;
+  } handler;
+  std::string contents;
+  for (int index = 0; contents.size() < 4 * mebibyte; ++index) {
+    contents += std::to_string(index);
+  }
+  ByteBuffer buffer;
+  buffer.append_bytes(contents);
+  thread_yield_state = {&handler, 0};
+  buffer.reserve_tail(1);
+  thread_yield_state = {};
+  EXPECT_GE(handler.yield_count, contents.size() / (128 * kibibyte));
+  EXPECT_TRUE(buffer.get_view() == contents);
 }
 
 TEST_F(BackgroundGateTest, LoopCanJoinParkedThread) {

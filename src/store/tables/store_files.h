@@ -3,9 +3,9 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
-#include <mutex>
 #include <utility>
 
+#include "common/priority_mutex.h"
 #include "store/tables/spare_files.h"
 #include "store/tables/store_directory.h"
 #include "store/tables/store_sizes.h"
@@ -26,7 +26,7 @@ struct StoreFiles {
   IndexCache snapshot_index_cache{std::min(sizes.index_cache_bytes, mebibyte)};
   SpareFiles spare_files{*directory, sizes};
   // Held by a read of a very large value, of which each load thread would hold two copies.
-  std::mutex large_read_mutex;
+  PriorityMutex large_read_mutex;
   std::atomic<FileNumber> next_file = 1;
   std::atomic<bool> is_closing = false;  // Writes in progress then fail.
 };
