@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <string>
 #include <utility>
 
 #include "tandemkv/request.h"
@@ -40,22 +39,27 @@ void BatchBuilder::keep_spare_buffer(ByteBuffer buffer) {
   }
 }
 
-void BatchBuilder::submit_batch(std::string_view metadata_pairs, Duration write_duration,
+void BatchBuilder::submit_batch(MetadataPairs metadata_pairs, Duration write_duration,
                                 std::function<void()> callback) {
+  if (deferred_pairs_.get_byte_count() > 0) {
+    reserve_batch();
+  }
+  captured_bytes_ = 0;
   const auto buffer = std::make_shared<ByteBuffer>();
   const auto deferred = std::make_shared<DeferredPairs>(std::exchange(deferred_pairs_, {}));
   // Pairs can be far larger than their entries, which repeat no key and delete ranges of slots.
   const std::size_t max_part_bytes = (settings_.checkpoint_batch_bytes + get_buffer_capacity()) / 2;
   StoreBatch batch{.pairs = std::move(pairs_), .returned_buffer = buffer};
   batch.write_duration = write_duration;
-  batch.complete_pairs = [deferred, max_part_bytes,
-                          metadata = std::string(metadata_pairs)](ByteBuffer& pairs) {
-    const bool is_complete = deferred->append_pairs(pairs, max_part_bytes);
-    if (is_complete) {
-      pairs.append_bytes(metadata);
-    }
-    return is_complete;
-  };
+  batch.complete_pairs =
+      [deferred, max_part_bytes,
+       metadata = std::make_shared<MetadataPairs>(std::move(metadata_pairs))](ByteBuffer& pairs) {
+        const bool is_complete = deferred->append_pairs(pairs, max_part_bytes);
+        if (is_complete) {
+          metadata->append_pairs(pairs);
+        }
+        return is_complete;
+      };
   account_.total_bytes += deferred->get_byte_count();
   store_.write_batch(std::move(batch), [this, buffer, deferred, callback = std::move(callback),
                                         number = account_.open_store_batch++] {

@@ -2,12 +2,12 @@
 
 #include <cstddef>
 #include <functional>
-#include <string_view>
 #include <vector>
 
 #include "common/config.h"
 #include "shard/state/deferred_pairs.h"
 #include "store/cell_cache.h"
+#include "worker/metadata_pairs.h"
 
 namespace tandemkv {
 
@@ -21,8 +21,11 @@ class BatchBuilder {
   [[nodiscard]] ByteBuffer& get_pairs() { return pairs_; }
   [[nodiscard]] DeferredPairs& get_deferred_pairs() { return deferred_pairs_; }
   [[nodiscard]] bool is_full() const {
-    return pairs_.get_size() + deferred_pairs_.get_byte_count() >= settings_.checkpoint_batch_bytes;
+    return pairs_.get_size() + deferred_pairs_.get_byte_count() + captured_bytes_ >=
+           settings_.checkpoint_batch_bytes;
   }
+  // The memory of a CapturedMetadata, which this or the next batch frees.
+  void add_captured_bytes(std::size_t byte_count) { captured_bytes_ += byte_count; }
   [[nodiscard]] std::size_t count_unwritten_batches() const {
     return account_.open_store_batch - 1 - account_.durable_store_batch;
   }
@@ -32,7 +35,7 @@ class BatchBuilder {
   // Call while more pairs are expected.
   void reserve_batch();
   // Submits the open batch, with metadata_pairs last. See StoreBatch::write_duration.
-  void submit_batch(std::string_view metadata_pairs, Duration write_duration,
+  void submit_batch(MetadataPairs metadata_pairs, Duration write_duration,
                     std::function<void()> callback);
 
  private:
@@ -46,6 +49,7 @@ class BatchBuilder {
   CacheAccount& account_;
   ByteBuffer pairs_;
   DeferredPairs deferred_pairs_;
+  std::size_t captured_bytes_ = 0;
   std::vector<ByteBuffer> spare_buffers_;  // Of earlier batches.
 };
 

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <memory>
 #include <utility>
 
 #include "common/instrumentation.h"
@@ -105,11 +106,13 @@ void Checkpointer::capture_replica(Replica& replica) {
   state.finish_effects();
   state.rewrite_live_wal_records();
   last_wal_batch_ = wal_.get_open_batch();
-  const bool is_stored = state.get_applied_index() == state.get_checkpoint_index();
-  captures_.push_back(
-      {&replica,
-       is_stored && !is_storing_all_metadata_ ? std::nullopt : std::optional(state.get_metadata()),
-       wal_.get_durable_end(), last_wal_batch_, state.get_cells().get_replay_bytes()});
+  captures_.push_back({&replica, std::nullopt, wal_.get_durable_end(), last_wal_batch_,
+                       state.get_cells().get_replay_bytes()});
+  if (state.get_applied_index() != state.get_checkpoint_index() || is_storing_all_metadata_) {
+    const ControlState& committed = state.get_committed();
+    captures_.back().metadata = {replica.get_shard(), state.get_metadata({}), committed};
+    batch_.add_captured_bytes(committed.get_client_bytes() + committed.get_lock_bytes());
+  }
   state.get_cells().begin_write_back();
   selected_bytes_ = state.get_cells().estimate_selected_bytes();
   unwritten_replay_bytes_ = captures_.back().replay_bytes;
@@ -188,7 +191,7 @@ bool Checkpointer::write_back_records(Replica& replica, std::size_t record_count
 
 void Checkpointer::submit_cells(bool is_awaited) {
   COVER_BRANCH("checkpoint_cells_submitted");
-  ByteBuffer metadata_pairs;
+  MetadataPairs metadata_pairs;
   const std::size_t old_count = wal_starts_.size();
   std::function<void()> record_captures = commit_captures(metadata_pairs);
   const std::size_t count = wal_starts_.size();
@@ -196,10 +199,10 @@ void Checkpointer::submit_cells(bool is_awaited) {
   if (count > old_count && count < previous_wal_starts_.size()) {
     COVER_BRANCH("V6_cursor_advanced_early");
     cursor = encode_cursor(previous_wal_starts_[count]);
-    add_node_metadata(metadata_pairs, cursor);
+    add_node_metadata(metadata_pairs.get_pairs(), cursor);
   }
   const Duration write_duration = pacer_.take_write_duration();
-  batch_.submit_batch(metadata_pairs.get_view(), is_awaited ? Duration(0) : write_duration,
+  batch_.submit_batch(std::move(metadata_pairs), is_awaited ? Duration(0) : write_duration,
                       [this, record_captures = std::move(record_captures), cursor,
                        replay_bytes = pacer_.get_written_replay_bytes()] {
                         pacer_.record_durable_batch(replay_bytes);
@@ -212,25 +215,25 @@ void Checkpointer::submit_cells(bool is_awaited) {
                       });
 }
 
-std::function<void()> Checkpointer::commit_captures(ByteBuffer& pairs) {
+std::function<void()> Checkpointer::commit_captures(MetadataPairs& pairs) {
   std::vector<std::pair<Replica*, LogIndex>> indexes;
   std::vector<std::pair<Replica*, std::int64_t>> releases;
   std::vector<std::function<void()>> creations;
   for (; !captures_.empty() && captures_.front().replica != current_replica_ &&
          captures_.front().wal_batch <= wal_.get_durable_batch();
        captures_.pop_front()) {
-    auto& [replica, metadata, wal_start, wal_batch, replay_bytes] = captures_.front();
+    auto& [replica, captured, wal_start, wal_batch, replay_bytes] = captures_.front();
     releases.emplace_back(replica, replay_bytes);
     wal_starts_.push_back(wal_start);
     // A snapshot that was installed meanwhile has stored newer metadata.
-    if (metadata && !replica->get_raft_state().is_frozen() &&
-        replica->get_state().get_generation() == metadata->generation) {
+    if (captured && !replica->get_raft_state().is_frozen() &&
+        replica->get_state().get_generation() == captured->metadata.generation) {
       if (replica->get_state().has_unstored_children()) [[unlikely]] {
-        creations.push_back(store_children(environment_, replicas_, *replica, *metadata, pairs));
+        creations.push_back(store_children(environment_, replicas_, *replica, captured->metadata,
+                                           pairs.get_pairs()));
       }
-      encode_fields(pairs, StorePair{get_shard_metadata_key(replica->get_shard()),
-                                     encode_to_string(*metadata)});
-      indexes.emplace_back(replica, metadata->position.index);
+      indexes.emplace_back(replica, captured->metadata.position.index);
+      pairs.add_shard(std::move(*captured));
     }
     // An earlier message of a child could open an empty replica instead of the one that its parent
     // creates.
@@ -240,7 +243,7 @@ std::function<void()> Checkpointer::commit_captures(ByteBuffer& pairs) {
   }
   if (metadata_.split_hashes.size() < replicas_.get_known_splits().size()) [[unlikely]] {
     metadata_.split_hashes = replicas_.get_known_splits();
-    add_node_metadata(pairs, metadata_.wal_cursor);
+    add_node_metadata(pairs.get_pairs(), metadata_.wal_cursor);
   }
   return [this, indexes = std::move(indexes), releases = std::move(releases),
           creations = std::move(creations), split_hashes = metadata_.split_hashes] {
@@ -333,7 +336,12 @@ void Checkpointer::commit_checkpoint() {
   phase_ = Phase::Committing;
   StoreBatch batch;
   batch.write_duration = is_awaited() ? Duration(0) : pacer_.take_write_duration();
-  std::function<void()> record_captures = commit_captures(batch.pairs);
+  const auto metadata_pairs = std::make_shared<MetadataPairs>();
+  batch.complete_pairs = [metadata_pairs](ByteBuffer& pairs) {
+    metadata_pairs->append_pairs(pairs);
+    return true;
+  };
+  std::function<void()> record_captures = commit_captures(*metadata_pairs);
   CHECK_INVARIANT(captures_.empty(), "{} captures remain at last_wal_batch={}", captures_.size(),
                   last_wal_batch_);
   for (Replica* replica : replicas_.get_replicas()) {
@@ -342,7 +350,7 @@ void Checkpointer::commit_checkpoint() {
                    std::back_inserter(batch.deleted_ranges));
     }
   }
-  add_node_metadata(batch.pairs, start_cursor_);
+  add_node_metadata(metadata_pairs->get_pairs(), start_cursor_);
   environment_.store.write_batch(std::move(batch),
                                  [this, record_captures = std::move(record_captures)] {
                                    COVER_BRANCH("checkpoint_committed");

@@ -50,10 +50,10 @@ class Checkpointer {
   enum class Phase : std::uint8_t { Idle, WritingCells, AwaitingWal, Committing };
   struct Capture {
     Replica* replica = nullptr;
-    std::optional<ShardMetadata> metadata;  // Absent if the store has it already.
-    WalBoundary wal_start;                  // Precedes the records that the capture has repeated.
-    BatchNumber wal_batch = 0;              // Holds them.
-    std::int64_t replay_bytes = 0;          // What a replay saves once the metadata is durable.
+    std::optional<CapturedMetadata> metadata;  // Absent if the store has it already.
+    WalBoundary wal_start;          // Precedes the records that the capture has repeated.
+    BatchNumber wal_batch = 0;      // Holds them.
+    std::int64_t replay_bytes = 0;  // What a replay saves once the metadata is durable.
   };
   struct Freeze {
     Replica* replica = nullptr;
@@ -76,7 +76,7 @@ class Checkpointer {
   void submit_cells(bool is_awaited);
   // Adds the metadata of the captures whose cells and WAL records are complete. Returns what to do
   // once pairs are durable.
-  std::function<void()> commit_captures(ByteBuffer& pairs);
+  std::function<void()> commit_captures(MetadataPairs& pairs);
   void add_node_metadata(ByteBuffer& pairs, std::string wal_cursor);
   void commit_checkpoint();
   [[nodiscard]] bool has_unstored_wal_end() const;

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <span>
 
+#include "common/yield_point.h"
+
 namespace tandemkv {
 namespace {
 
@@ -48,6 +50,7 @@ std::vector<EncodedClient> sort_by_id(const std::vector<EncodedClient>& clients)
   }
   std::size_t start = 0;
   for (const std::size_t end : range_ends) {
+    yield_if_due(end - start);
     std::ranges::sort(std::span(sorted).subspan(start, end - start), {}, &EncodedClient::id);
     start = end;
   }
@@ -289,8 +292,8 @@ std::optional<std::size_t> ClientTable::count_completions(const ClientId& id,
   return count;
 }
 
-// A checkpoint runs this in one step. So the slots are read in their own order, which misses no
-// cache, and the encodings are sorted afterwards (journal/network/request-path.md).
+// The slots are read in their own order, which misses no cache, and the encodings are sorted
+// afterwards (journal/network/request-path.md).
 void ClientTable::encode_clients(ByteBuffer& output) const {
   std::vector<EncodedClient> encodings;
   encodings.reserve(clients_.get_size());
@@ -301,6 +304,7 @@ void ClientTable::encode_clients(ByteBuffer& output) const {
     if (!client.is_used()) {
       continue;
     }
+    yield_if_due(4);
     completions.clear();
     client.visit_packed([&](std::uint64_t sequence, PackedHeader header, std::string_view result) {
       completions.push_back(unpack_completion(sequence, header, result));
@@ -328,6 +332,7 @@ void ClientTable::encode_clients(ByteBuffer& output) const {
   }
   output.reserve_tail(bytes.get_size());
   for (const EncodedClient& encoding : sort_by_id(encodings)) {
+    yield_if_due();
     output.append_bytes(bytes.get_view().substr(encoding.offset, encoding.size));
   }
 }

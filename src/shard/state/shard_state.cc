@@ -125,7 +125,7 @@ void ShardState::add_child(const SplitDetail& detail) {
   COVER_BRANCH("SP3_split_applied");
   ChildShard child{ShardId{to_integer(environment_.shards.get_metadata_shard()) +
                            static_cast<std::uint32_t>(detail.split_hashes.size())},
-                   committed_.make_child_state(detail), get_metadata()};
+                   committed_.make_child_state(detail), get_metadata({})};
   child.metadata.control_state = child.control_state.encode_state();
   unstored_children_.push_back(std::move(child));
   environment_.checkpoint_signals.request_checkpoint();
@@ -206,12 +206,12 @@ void ShardState::advance_cached_index() {
   }
 }
 
-ShardMetadata ShardState::get_metadata() const {
+ShardMetadata ShardState::get_metadata(std::string control_state) const {
   const Log& log = raft_.get_log();
   return {generation_,
           log.get_position(applied_index_),
           log.get_term_starts(applied_index_),
-          committed_.encode_state(),
+          std::move(control_state),
           raft_.get_logged_leaders(),
           shared_cells_};
 }
@@ -291,7 +291,7 @@ StoreBatch ShardState::discard_cells() {
   has_stale_generation_ = true;  // As in replace_state.
   StoreBatch batch{.deleted_ranges = list_stale_ranges()};
   encode_fields(batch.pairs, StorePair{get_shard_metadata_key(raft_.get_shard()),
-                                       encode_to_string(get_metadata())});
+                                       encode_to_string(get_metadata(committed_.encode_state()))});
   return batch;
 }
 

@@ -80,7 +80,7 @@ class ShardState {
   void finish_effects() { cells_.finish_queued_effects(); }
 
   // Checkpoints.
-  [[nodiscard]] ShardMetadata get_metadata() const;
+  [[nodiscard]] ShardMetadata get_metadata(std::string control_state) const;
   // Writes to the WAL everything that get_metadata and the cells do not cover.
   void rewrite_live_wal_records();
   // The index of the metadata in the store, from which a snapshot starts.
