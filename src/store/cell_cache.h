@@ -61,8 +61,8 @@ struct CacheAccount {
         buffer_bytes, dirty_bytes, total_bytes, replay_bytes);
   }
   // Frees a slice of discarded_tables. Returns true if more remains.
-  bool free_discarded_records() {
-    if (!discarded_tables.empty() && discarded_tables.back().destroy_slice()) {
+  bool free_discarded_records(std::size_t max_cell_count) {
+    if (!discarded_tables.empty() && discarded_tables.back().destroy_slice(max_cell_count)) {
       discarded_tables.pop_back();
     }
     return !discarded_tables.empty();

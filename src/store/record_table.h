@@ -27,7 +27,7 @@ class RecordTable {
   Record& add_record(std::string_view key, std::uint64_t hash);
   void erase_record(const Record& record, std::uint64_t hash);
   // Frees a bounded part of the table, which no lookup may use afterwards. Returns true at the end.
-  bool destroy_slice();
+  bool destroy_slice(std::size_t max_cell_count);
 
   // Calls visit with the records from the slot at cursor on, until it returns false. Returns the
   // next cursor, or 0 at the end. A change of the table between calls may skip or repeat records.

@@ -179,13 +179,23 @@ bool CheckpointPacer::is_checkpoint_due(BatchNumber last_wal_batch) const {
 }
 
 // A checkpoint takes most of the WAL that is written until the next one, or less on a small disk.
-bool CheckpointPacer::is_ahead_of_schedule() const {
+double CheckpointPacer::get_scheduled_share() const {
   const std::uint64_t wal_bytes = wal_.get_live_bytes() - start_wal_bytes_;
-  const double scheduled_share =
-      std::max({1.125 * get_cycle_share(wal_bytes, settings_.checkpoint_wal_bytes),
-                1.5 * get_ratio(wal_bytes, max_wal_bytes_),
-                2 * get_ratio((clock_.get_time() - start_time_).count(), interval_.count())});
-  return progress_ > scheduled_share && !needs_memory();
+  return std::max({1.125 * get_cycle_share(wal_bytes, settings_.checkpoint_wal_bytes),
+                   1.5 * get_ratio(wal_bytes, max_wal_bytes_),
+                   2 * get_ratio((clock_.get_time() - start_time_).count(), interval_.count())});
+}
+
+bool CheckpointPacer::is_ahead_of_schedule() const {
+  return progress_ > get_scheduled_share() && !needs_memory();
+}
+
+std::size_t CheckpointPacer::scale_slice(std::size_t record_count) const {
+  constexpr double full_slice_lateness = 1.0 / 16;
+  const double share =
+      std::clamp((get_scheduled_share() - progress_) / full_slice_lateness, 0.0, 1.0);
+  return needs_memory() ? record_count
+                        : static_cast<std::size_t>(share * static_cast<double>(record_count));
 }
 
 bool CheckpointPacer::is_batch_due() const {

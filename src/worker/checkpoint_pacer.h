@@ -42,6 +42,9 @@ class CheckpointPacer {
   [[nodiscard]] bool is_checkpoint_due(BatchNumber last_wal_batch) const;
   // Precondition: one is.
   [[nodiscard]] bool is_ahead_of_schedule() const;
+  // The part of record_count that a slice needs. Otherwise each large write and each long
+  // iteration would be followed by a long slice (journal/storage/long-steps.md).
+  [[nodiscard]] std::size_t scale_slice(std::size_t record_count) const;
   // True if the open store batch should be submitted before it is full.
   [[nodiscard]] bool is_batch_due() const;
   // Returns the StoreBatch::write_duration of the batch that is being submitted.
@@ -55,6 +58,8 @@ class CheckpointPacer {
   [[nodiscard]] std::uint64_t get_write_rate(ReplicaRole role) const;
 
  private:
+  // The progress that the running checkpoint should have made.
+  [[nodiscard]] double get_scheduled_share() const;
   // Returns 1 when wal_bytes, written since the last checkpoint began, call for the next.
   [[nodiscard]] double get_cycle_share(std::uint64_t wal_bytes, std::uint64_t full_bytes) const;
   // The most that a replay would take if the checkpoints went on at the rate of the writes.

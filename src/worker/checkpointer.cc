@@ -59,7 +59,9 @@ bool Checkpointer::run_slice(std::size_t record_count) {
   };
   if (can_write()) {
     if (freezes_.empty()) {
-      write_cells(record_count);
+      write_cells(is_awaited()
+                      ? record_count
+                      : std::max(pacer_.scale_slice(record_count), min_slice_record_count));
     } else {
       continue_freeze(freezes_.begin(), record_count);
     }

@@ -28,13 +28,15 @@ namespace tandemkv {
 // remain. So recovery reads about one checkpoint's WAL instead of two, and applies half of that.
 class Checkpointer {
  public:
+  static constexpr std::size_t min_slice_record_count = 32;
+
   Checkpointer(const ShardEnvironment& environment, Wal& wal, WalHistory& history,
                ReplicaSet& replicas, CheckpointPacer& pacer);
 
   // It is stored with each new WAL cursor.
   void set_metadata(NodeMetadata metadata) { metadata_ = std::move(metadata); }
-  // Call before GroupCommit::start_write. Handles up to record_count records. Returns true if it
-  // can go on without an event.
+  // Call before GroupCommit::start_write. Handles up to record_count records, and fewer while the
+  // checkpoint is on schedule. Returns true if it can go on without an event.
   bool run_slice(std::size_t record_count);
   // U5. Hands the cells of replica to the store in slices, with the values that they have now. Then
   // calls callback, before the store gets a later value. Drops it if a snapshot replaces the cells.

@@ -319,11 +319,13 @@ Instant Worker::run_replicas() {
 Instant Worker::run_storage_work() {
   const Instant now = environment_.clock.get_time();
   // Background work takes a share of the time, so it keeps pace when iterations are long.
-  const auto record_count = static_cast<std::size_t>(std::clamp<Duration::rep>(
-      (now - std::exchange(previous_storage_time_, now)).count() / 2, 32, 512));
+  const auto record_count = static_cast<std::size_t>(
+      std::clamp<Duration::rep>((now - std::exchange(previous_storage_time_, now)).count() / 2,
+                                Checkpointer::min_slice_record_count, 512));
   bool has_more_work = checkpointer_.run_slice(record_count);
   has_more_work |= replicas_.evict_records(4 * record_count);
-  has_more_work |= cache_account_.free_discarded_records();
+  has_more_work |=
+      cache_account_.free_discarded_records(std::max<std::size_t>(2 * record_count, 256));
   environment_.peers.send_stream_reply();
   Instant write_time =
       environment_.group_commit.start_due_write(environment_.cluster_clock.get_history_time_ms());

@@ -282,7 +282,8 @@ TEST_F(CellCacheTest, WritesBackTruncatesEvictsAndFreesLargeRecordInSlices) {
 
   write_cells();
   replace_cache();
-  for (slice_count = 0; account_.free_discarded_records(); ++slice_count) {
+  for (slice_count = 0; account_.free_discarded_records(CellList::max_chunk_cell_count);
+       ++slice_count) {
   }
   EXPECT_GT(slice_count, 50);
 }
