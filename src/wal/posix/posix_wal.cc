@@ -13,6 +13,7 @@
 #include <future>
 #include <limits>
 #include <map>
+#include <thread>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -37,6 +38,23 @@ constexpr std::size_t fill_chunk_bytes = 256 * kibibyte;
 
 struct alignas(block_bytes) FillChunk {
   std::array<char, fill_chunk_bytes> bytes{};
+};
+
+// Spreads the filling of a segment over time, since the WAL's syncs wait behind a burst.
+struct FillPacer {
+  // Call before the chunk at offset, with written_bytes as of the first one. Returns false if the
+  // creation is urgent.
+  [[nodiscard]] bool wait_for_turn(std::size_t offset, std::uint64_t start_bytes) const {
+    // A creation becomes urgent once the WAL has taken half a segment.
+    constexpr std::uint64_t min_filled_bytes_per_written_byte = 4;
+    if (!is_urgent && offset > min_filled_bytes_per_written_byte * (written_bytes - start_bytes)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+    return !is_urgent;
+  }
+
+  std::atomic<bool> is_urgent = false;
+  std::atomic<std::uint64_t> written_bytes = 0;  // Of all batches.
 };
 
 // The end file has two of these, which are written alternately.
@@ -109,8 +127,7 @@ class SegmentFile {
 
   // Written blocks, unlike merely allocated ones, need no metadata commit when overwritten. The
   // emulation in posix_fallocate writes single bytes, which direct I/O refuses.
-  [[nodiscard]] bool allocate_space(std::size_t byte_count,
-                                    const std::atomic<bool>& is_urgent) const {
+  [[nodiscard]] bool allocate_space(std::size_t byte_count, const FillPacer& pacer) const {
     if (!file_.is_open()) {
       return false;
     }
@@ -120,9 +137,12 @@ class SegmentFile {
                      path_)) {
       return false;
     }
+    const std::uint64_t start_bytes = pacer.written_bytes;
     const auto zeros = std::make_unique<FillChunk>();
-    for (std::size_t offset = 0; (!is_urgent || !is_allocated) && offset < byte_count;
-         offset += fill_chunk_bytes) {
+    for (std::size_t offset = 0; offset < byte_count; offset += fill_chunk_bytes) {
+      if (!pacer.wait_for_turn(offset, start_bytes) && is_allocated) {
+        break;
+      }
       if (!write_bytes(offset,
                        {zeros->bytes.data(), std::min(fill_chunk_bytes, byte_count - offset)})) {
         return false;
@@ -244,13 +264,14 @@ class PosixWalDisk final : public WalDisk {
       open_file_.emplace(get_path(position.segment), O_WRONLY | O_DSYNC);
       open_segment_ = position.segment;
     }
+    fill_pacer_.written_bytes += blocks.size();
     // A copy-on-write file system needs space for this too.
     while (!open_file_->write_bytes(position.offset, blocks) && wait_for_space()) {
     }
   }
 
   std::uint32_t create_segment(SegmentNumber segment, std::uint32_t byte_count) override {
-    while (!create_temporary_file().allocate_space(byte_count, is_creation_urgent_)) {
+    while (!create_temporary_file().allocate_space(byte_count, fill_pacer_)) {
       if (byte_count > fill_chunk_bytes) {
         byte_count = byte_count / 2 / block_bytes * block_bytes;
       } else if (!wait_for_space()) {
@@ -269,7 +290,7 @@ class PosixWalDisk final : public WalDisk {
       // The other name belongs to a copy of the directory, whose batches must stay.
       remove_name(std::exchange(path, get_temporary_path()));
       while (!create_temporary_file().allocate_space(attributes.st_size / block_bytes * block_bytes,
-                                                     is_creation_urgent_)) {
+                                                     fill_pacer_)) {
         if (!wait_for_space()) {
           return;
         }
@@ -303,7 +324,7 @@ class PosixWalDisk final : public WalDisk {
     unsynced_segments_.clear();
   }
 
-  void set_creation_urgent(bool is_urgent) override { is_creation_urgent_ = is_urgent; }
+  void set_creation_urgent(bool is_urgent) override { fill_pacer_.is_urgent = is_urgent; }
 
   void start_job(DiskQueue queue, std::function<void()> job,
                  std::function<void()> completion) override {
@@ -416,7 +437,7 @@ class PosixWalDisk final : public WalDisk {
   MarkerFile marker_;
   DiskSpace* const disk_space_;
   std::atomic<bool> is_closing_ = false;
-  std::atomic<bool> is_creation_urgent_ = false;
+  FillPacer fill_pacer_;
   std::optional<SegmentFile> open_file_;
   SegmentNumber open_segment_ = 0;
   std::optional<SegmentFile> end_file_;
