@@ -1,1 +1,1 @@
-tandemkv_add_test(shard DEPENDS tandemkv_shard)
+tandemkv_add_test(shard DEPENDS tandemkv_worker)

@@ -246,6 +246,32 @@ TEST_F(BackpressureScenario, SpreadsCheckpointOfOneShardOverItsCycle) {
   }
 }
 
+// A slice was once proportional to the previous iteration, whatever the schedule needed.
+TEST_F(BackpressureScenario, WritesShortSlicesWhileCheckpointIsOnSchedule) {
+  constexpr std::uint64_t record_count = 2000;
+  options_.replica_count = 1;
+  options_.settings.checkpoint_interval = 10s;
+  options_.settings.slice_cell_count = Settings().slice_cell_count;
+  start_clients();
+  for (std::uint64_t index = 0; index < record_count; ++index) {
+    ASSERT_TRUE(execute_request(player_, Request(Causal).set_field(std::to_string(index), "f", "v"))
+                    .is_ok());
+  }
+  const CacheAccount& cache = wait_for_leader().get_node().get_worker().get_cache_account();
+  ASSERT_LT(cache.written_cell_count, record_count / 2);
+  std::uint64_t old_count = cache.written_cell_count;
+  std::uint64_t max_slice_count = 0;
+  wait_until(
+      "all records are written",
+      [&] {
+        const std::uint64_t count = cache.written_cell_count;
+        max_slice_count = std::max(max_slice_count, count - std::exchange(old_count, count));
+        return count >= record_count && cache.dirty_bytes == 0;
+      },
+      30s);
+  EXPECT_LE(max_slice_count, 4 * Checkpointer::min_slice_record_count);
+}
+
 // The memory of a replay was once released only with the last shard, and stopped all writes.
 TEST_F(BackpressureScenario, ReleasesReplayMemoryWithEachStoredShard) {
   options_.replica_count = 1;
