@@ -37,10 +37,15 @@ class ProbingTable {
     return const_cast<Slot*>(std::as_const(*this).find_slot(hash, is_match));
   }
 
+  // True if the next insertion moves the other slots.
+  [[nodiscard]] bool is_full() const {
+    return 100 * (used_count_ + 1) > MaxLoadPercent * slots_.size();
+  }
   Slot& insert_slot(Slot slot) {
-    if (100 * ++used_count_ > MaxLoadPercent * slots_.size()) [[unlikely]] {
+    if (is_full()) [[unlikely]] {
       resize_slots(2 * slots_.size());
     }
+    ++used_count_;
     Slot& free_slot = find_free_slot(slot.get_hash());
     return free_slot = std::move(slot);
   }

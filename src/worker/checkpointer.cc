@@ -112,7 +112,8 @@ void Checkpointer::capture_replica(Replica& replica) {
                        state.get_cells().get_replay_bytes()});
   if (state.get_applied_index() != state.get_checkpoint_index() || is_storing_all_metadata_) {
     const ControlState& committed = state.get_committed();
-    captures_.back().metadata = {replica.get_shard(), state.get_metadata({}), committed};
+    captures_.back().metadata = {replica.get_shard(), state.get_metadata({})};
+    state.begin_capture();
     batch_.add_captured_bytes(committed.get_client_bytes() + committed.get_lock_bytes());
   }
   state.get_cells().begin_write_back();
@@ -120,6 +121,16 @@ void Checkpointer::capture_replica(Replica& replica) {
   unwritten_replay_bytes_ = captures_.back().replay_bytes;
   CHECK_INVARIANT(unwritten_replay_bytes_ >= 0, "shard={} has replay_bytes={}", replica.get_shard(),
                   unwritten_replay_bytes_);
+}
+
+// Returns true once the last capture is complete. A slot takes about 0.3 us.
+bool Checkpointer::continue_capture(std::size_t record_count) {
+  std::optional<CapturedMetadata>& captured = captures_.back().metadata;
+  if (captured && captured->control_state == nullptr) {
+    captured->control_state = current_replica_->get_state().continue_capture(
+        record_count * environment_.settings.slice_cell_count / 256 + 1);
+  }
+  return !captured || captured->control_state != nullptr;
 }
 
 void Checkpointer::record_progress() {
@@ -154,7 +165,8 @@ void Checkpointer::write_cells(std::size_t record_count) {
     remaining_replicas_.pop_back();
     capture_replica(*current_replica_);
   }
-  if (current_replica_ != nullptr && write_back_records(*current_replica_, record_count)) {
+  if (current_replica_ != nullptr && continue_capture(record_count) &&
+      write_back_records(*current_replica_, record_count)) {
     current_replica_ = nullptr;
   }
   record_progress();

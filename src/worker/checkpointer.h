@@ -72,6 +72,7 @@ class Checkpointer {
   void write_expedited_cells();
   void continue_freeze(std::vector<Freeze>::iterator freeze, std::size_t record_count);
   void capture_replica(Replica& replica);
+  bool continue_capture(std::size_t record_count);
   void record_progress();
   bool write_back_records(Replica& replica, std::size_t record_count);
   // Unless is_awaited, the store spreads its writes.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "common/byte_buffer.h"
@@ -10,12 +11,12 @@ namespace tandemkv {
 // A replica's metadata at the time of a checkpoint's capture.
 struct CapturedMetadata {
   ShardId shard{};
-  ShardMetadata metadata;  // Its control_state is empty.
-  ControlState control_state;
+  ShardMetadata metadata;                         // Its control_state is empty.
+  std::unique_ptr<ControlCapture> control_state;  // Null while the replica has it.
 };
 
-// The metadata that ends a store batch. The store's thread encodes the control states, since that
-// takes over ten times as long as copying them (journal/storage/long-steps.md).
+// The metadata that ends a store batch. The store's thread sorts and copies the encoded clients,
+// since that would be a long step of the loop (journal/storage/long-steps.md).
 class MetadataPairs {
  public:
   // For other keys than those of add_shard.

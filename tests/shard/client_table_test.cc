@@ -6,6 +6,8 @@
 #include <random>
 #include <set>
 
+#include "shard/state/client_capture.h"
+
 namespace tandemkv {
 namespace {
 
@@ -14,6 +16,12 @@ struct ReferenceClient {
   LogIndex last_index = 0;
   std::map<std::uint64_t, Completion> completions;
 };
+
+void encode_clients(const ClientTable& table, ByteBuffer& output) {
+  ClientCapture capture(table, UINT64_MAX);
+  capture.add_slots(table, SIZE_MAX);
+  capture.append_clients(output);
+}
 
 // The format of release 0.2.0.
 std::string encode_reference(const std::map<ClientId, ReferenceClient>& clients) {
@@ -82,7 +90,7 @@ TEST(ClientTableTest, MatchesReferenceModel) {
 
     if (index % 500 == 0) {
       ByteBuffer output;
-      table.encode_clients(output);
+      encode_clients(table, output);
       ASSERT_EQ(output.get_view(), encode_reference(clients));
       Decoder decoder(output.get_view());
       table = ClientTable::decode_clients(decoder, {}, clients.size());
@@ -101,7 +109,7 @@ TEST(ClientTableTest, EncodesClientsByIdWhateverTheirCreationTimes) {
   ClientTable table;
   for (LogIndex index = 1; index < 300; ++index) {
     ByteBuffer output;
-    table.encode_clients(output);
+    encode_clients(table, output);
     ASSERT_EQ(output.get_view(), encode_reference(clients)) << "index=" << index;
     const ClientId id{index == 2 ? UINT64_MAX : random() >> random() % 64 & ~3ULL, random()};
     clients[id] = {1, index, {{1, {1, index}}}};

@@ -1,12 +1,8 @@
 #include "shard/state/client_table.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
-#include <numeric>
 #include <span>
-
-#include "common/yield_point.h"
 
 namespace tandemkv {
 namespace {
@@ -17,44 +13,6 @@ constexpr std::size_t list_overhead_bytes = 128;
 
 std::size_t get_completion_bytes(const Completion& completion) {
   return sizeof(Completion) + completion.result.size();
-}
-
-struct EncodedClient {
-  ClientId id;
-  std::size_t offset = 0;
-  std::size_t size = 0;
-};
-
-// Distributes the clients over equal ranges of their creation times, and sorts each range. That
-// avoids most of the mispredicted branches of one sort.
-std::vector<EncodedClient> sort_by_id(const std::vector<EncodedClient>& clients) {
-  if (clients.empty()) {
-    return {};
-  }
-  const auto get_time = [](const EncodedClient& client) { return client.id.creation_time_us; };
-  const auto [oldest, newest] = std::ranges::minmax(clients, {}, get_time);
-  const std::uint64_t min_time = get_time(oldest);
-  const std::uint64_t max_time = get_time(newest);
-  const auto shift = std::bit_width((max_time - min_time) / (clients.size() + 1));
-  const auto get_range = [shift, min_time](std::uint64_t time) {
-    return (time - min_time) >> shift;
-  };
-  std::vector<std::size_t> range_ends(get_range(max_time) + 1);
-  for (const EncodedClient& client : clients) {
-    ++range_ends[get_range(get_time(client))];
-  }
-  std::exclusive_scan(range_ends.begin(), range_ends.end(), range_ends.begin(), std::size_t{0});
-  std::vector<EncodedClient> sorted(clients.size());
-  for (const EncodedClient& client : clients) {
-    sorted[range_ends[get_range(get_time(client))]++] = client;
-  }
-  std::size_t start = 0;
-  for (const std::size_t end : range_ends) {
-    yield_if_due(end - start);
-    std::ranges::sort(std::span(sorted).subspan(start, end - start), {}, &EncodedClient::id);
-    start = end;
-  }
-  return sorted;
 }
 
 auto match_client(const ClientId& id) {
@@ -219,8 +177,12 @@ void ClientTable::expire_clients(const ClientExpiryDetail& detail, ResultListene
   }
 }
 
+const ClientTable::Client* ClientTable::find_client(const ClientId& id) const {
+  return clients_.find_slot(hash_client(id), match_client(id));
+}
+
 RequestLookup ClientTable::find_request(const RequestId& id) const {
-  const Client* const client = clients_.find_slot(hash_client(id.client), match_client(id.client));
+  const Client* const client = find_client(id.client);
   RequestLookup lookup;
   if (client == nullptr) {
     lookup.state = id.client > floor_ ? RequestState::New : RequestState::Expired;
@@ -275,7 +237,7 @@ bool ClientTable::has_result_through(LogIndex index) const {
 
 std::optional<std::size_t> ClientTable::count_completions(const ClientId& id,
                                                           std::uint64_t watermark) const {
-  const Client* const client = clients_.find_slot(hash_client(id), match_client(id));
+  const Client* const client = find_client(id);
   if (client == nullptr) {
     return std::nullopt;
   }
@@ -292,48 +254,28 @@ std::optional<std::size_t> ClientTable::count_completions(const ClientId& id,
   return count;
 }
 
-// The slots are read in their own order, which misses no cache, and the encodings are sorted
-// afterwards (journal/network/request-path.md).
-void ClientTable::encode_clients(ByteBuffer& output) const {
-  std::vector<EncodedClient> encodings;
-  encodings.reserve(clients_.get_size());
-  ByteBuffer bytes;
-  bytes.reserve_tail(clients_.get_size() * sizeof(Client));
-  std::vector<Completion> completions;
-  for (const Client& client : clients_.get_slots()) {
-    if (!client.is_used()) {
-      continue;
+void ClientTable::list_completions(const Client& client,
+                                   std::vector<Completion>& completions) const {
+  completions.clear();
+  client.visit_packed([&](std::uint64_t sequence, PackedHeader header, std::string_view result) {
+    completions.push_back(unpack_completion(sequence, header, result));
+  });
+  std::ranges::sort(completions, {}, &Completion::sequence);
+  const auto merge_completions = [&](const auto& sorted_completions) {
+    const std::ptrdiff_t old_count = std::ssize(completions);
+    std::ranges::copy(sorted_completions, std::back_inserter(completions));
+    std::ranges::inplace_merge(completions, completions.begin() + old_count, {},
+                               &Completion::sequence);
+  };
+  if (client.has_list) {
+    const CompletionList& list = lists_.at(client.id);
+    std::vector<Completion> late_completions;
+    late_completions.reserve(list.late_completions.size());
+    for (const auto& [sequence, completion] : list.late_completions) {
+      late_completions.push_back(completion);
     }
-    yield_if_due(4);
-    completions.clear();
-    client.visit_packed([&](std::uint64_t sequence, PackedHeader header, std::string_view result) {
-      completions.push_back(unpack_completion(sequence, header, result));
-    });
-    std::ranges::sort(completions, {}, &Completion::sequence);
-    const auto merge_completions = [&](const auto& sorted_completions) {
-      const std::ptrdiff_t old_count = std::ssize(completions);
-      std::ranges::copy(sorted_completions, std::back_inserter(completions));
-      std::ranges::inplace_merge(completions, completions.begin() + old_count, {},
-                                 &Completion::sequence);
-    };
-    if (client.has_list) {
-      const CompletionList& list = lists_.at(client.id);
-      std::vector<Completion> late_completions;
-      late_completions.reserve(list.late_completions.size());
-      for (const auto& [sequence, completion] : list.late_completions) {
-        late_completions.push_back(completion);
-      }
-      merge_completions(late_completions);
-      merge_completions(std::span(list.completions).subspan(list.first_live));
-    }
-    const std::size_t offset = bytes.get_size();
-    encode_fields(bytes, client.id, client.watermark, client.last_index, completions);
-    encodings.push_back({client.id, offset, bytes.get_size() - offset});
-  }
-  output.reserve_tail(bytes.get_size());
-  for (const EncodedClient& encoding : sort_by_id(encodings)) {
-    yield_if_due();
-    output.append_bytes(bytes.get_view().substr(encoding.offset, encoding.size));
+    merge_completions(late_completions);
+    merge_completions(std::span(list.completions).subspan(list.first_live));
   }
 }
 

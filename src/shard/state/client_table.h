@@ -70,11 +70,12 @@ class ClientTable {
   }
   [[nodiscard]] ClientId get_floor() const { return floor_; }
 
-  // Equal tables have equal encodings. The caller encodes the floor and the number of clients.
-  void encode_clients(ByteBuffer& output) const;
+  // Reads what ClientCapture::append_clients has written. The caller encodes the other arguments.
   static ClientTable decode_clients(Decoder& decoder, ClientId floor, std::size_t client_count);
 
  private:
+  friend class ClientCapture;
+
   static constexpr std::size_t max_load_percent = 62;
 
   // A completion in Client::packed_bytes. Its result follows it.
@@ -121,6 +122,9 @@ class ClientTable {
   }
   static Completion unpack_completion(std::uint64_t sequence, PackedHeader header,
                                       std::string_view result);
+  // Replaces the contents of completions by those of client, sorted by sequence.
+  void list_completions(const Client& client, std::vector<Completion>& completions) const;
+  [[nodiscard]] const Client* find_client(const ClientId& id) const;
   void store_completion(Client& client, const Entry& entry, LogIndex index);
   void raise_watermark(Client& client, std::uint64_t watermark, ResultListener free_result);
   void trim_list(Client& client, ResultListener free_result);

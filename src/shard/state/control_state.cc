@@ -41,7 +41,8 @@ struct LockExtension {
 
 }  // namespace
 
-void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults freed_results) {
+void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults freed_results,
+                               ControlCapture* capture) {
   const auto free_result = [&](const RequestId& id, LogIndex result_index) {
     if (freed_results != nullptr && !kept_results_.contains(id)) {
       freed_results->push_back(result_index);
@@ -54,6 +55,9 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
                             clients_.find_request(entry.id).state != RequestState::New;
   const auto add_completion = [&] {
     if (!is_forgotten) [[likely]] {
+      if (capture != nullptr) [[unlikely]] {
+        capture->clients.prepare_completion(clients_, entry.id.client);
+      }
       clients_.add_completion(entry, index, free_result);
     }
   };
@@ -88,6 +92,9 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       }
       break;
     case EntryKind::ExpireClients:
+      if (capture != nullptr) {
+        continue_capture(*capture, SIZE_MAX);
+      }
       clients_.expire_clients(decode_trusted<ClientExpiryDetail>(entry.detail), free_result);
       break;
     case EntryKind::View:
@@ -257,11 +264,25 @@ RequestLookup ControlState::find_request(const RequestId& id) const {
   return lookup;
 }
 
-std::string ControlState::encode_state() const {
+std::string ControlCapture::encode_state() const {
   ByteBuffer buffer;
-  encode_fields(buffer, view_, entry_epoch_, clients_.get_floor(), clients_.get_client_count(),
-                kept_results_.size(), locks_.get_items().size());
-  clients_.encode_clients(buffer);
+  buffer.append_bytes(head.get_view());
+  clients.append_clients(buffer);
+  buffer.append_bytes(tail.get_view());
+  return std::string(buffer.get_view());
+}
+
+std::string ControlState::encode_state() const {
+  ControlCapture capture = begin_capture(UINT64_MAX);
+  continue_capture(capture, SIZE_MAX);
+  return capture.encode_state();
+}
+
+ControlCapture ControlState::begin_capture(LogIndex last_index) const {
+  ControlCapture capture{.clients = ClientCapture(clients_, last_index)};
+  encode_fields(capture.head, view_, entry_epoch_, clients_.get_floor(),
+                clients_.get_client_count(), kept_results_.size(), locks_.get_items().size());
+  ByteBuffer& buffer = capture.tail;
   for (const auto& [id, kept] : list_kept_results()) {
     encode_fields(buffer, id, *kept);
   }
@@ -281,7 +302,7 @@ std::string ControlState::encode_state() const {
   if (has_split) {
     encode_fields(buffer, split_);
   }
-  return std::string(buffer.get_view());
+  return capture;
 }
 
 void ControlState::encode_extensions(ByteBuffer& output) const {

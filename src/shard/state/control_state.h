@@ -13,6 +13,7 @@
 #include "data/footprint_table.h"
 #include "shard/integrity/hash_mismatch.h"
 #include "shard/integrity/unreplayed_requests.h"
+#include "shard/state/client_capture.h"
 #include "shard/state/client_table.h"
 #include "shard/state/entry.h"
 #include "wire/split_record.h"
@@ -77,6 +78,16 @@ struct SplitState {
 
 using LockTable = FootprintTable<TransactionId, Lock, ConflictRule::Locks>;
 
+// The encoding of a ControlState at one log index.
+struct ControlCapture {
+  // Any thread may call it, once ControlState::continue_capture has returned true.
+  [[nodiscard]] std::string encode_state() const;
+
+  ByteBuffer head;
+  ClientCapture clients;
+  ByteBuffer tail;
+};
+
 // Everything that a log prefix determines, except cell values. Every replica has one for its
 // committed entries, and a leader has a second for its whole log.
 class ControlState {
@@ -84,7 +95,8 @@ class ControlState {
   // Appends to freed_results, unless it is null, the indexes of result records that nothing refers
   // to any more.
   void apply_entry(const Entry& entry, LogIndex index,
-                   std::vector<LogIndex>* freed_results = nullptr);
+                   std::vector<LogIndex>* freed_results = nullptr,
+                   ControlCapture* capture = nullptr);
 
   void prefetch_client(const ClientId& id, PrefetchList& list) const {
     clients_.prefetch_client(id, list);
@@ -136,6 +148,12 @@ class ControlState {
 
   // Equal states have equal encodings.
   [[nodiscard]] std::string encode_state() const;
+  // The same in slices, between which apply_entry must get the capture. last_index is that of the
+  // last applied entry.
+  [[nodiscard]] ControlCapture begin_capture(LogIndex last_index) const;
+  bool continue_capture(ControlCapture& capture, std::size_t slot_count) const {
+    return capture.clients.add_slots(clients_, slot_count);
+  }
   static ControlState decode_state(std::string_view bytes);
 
  private:

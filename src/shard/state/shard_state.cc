@@ -97,7 +97,7 @@ void ShardState::delete_result_records(std::vector<LogIndex>& freed_results) {
 
 void ShardState::apply_entry(const Entry& entry, bool is_deferred) {
   std::vector<LogIndex>& freed_results = environment_.scratch.freed_results;
-  committed_.apply_entry(entry, ++applied_index_, &freed_results);
+  committed_.apply_entry(entry, ++applied_index_, &freed_results, capture_.get());
   if (!is_deferred) {
     cells_.add_effects(applied_index_, entry.effects);
   }
@@ -236,6 +236,9 @@ void ShardState::install_metadata(const ShardMetadata& metadata) {
   set_generation(metadata.generation, metadata.shared_cells);
   applied_index_ = cached_index_ = checkpoint_index_ = metadata.position.index;
   has_stale_generation_ = generation_ > 0 || shared_cells_.is_set();
+  if (capture_ != nullptr) {
+    committed_.continue_capture(*capture_, SIZE_MAX);
+  }
   committed_ = ControlState::decode_state(metadata.control_state);
   raft_.set_logged_leaders(metadata.term_leaders);
   update_reservations();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -81,6 +82,13 @@ class ShardState {
 
   // Checkpoints.
   [[nodiscard]] ShardMetadata get_metadata(std::string control_state) const;
+  // Starts to encode the present control state. continue_capture returns it after enough slices.
+  void begin_capture() {
+    capture_ = std::make_unique<ControlCapture>(committed_.begin_capture(applied_index_));
+  }
+  std::unique_ptr<ControlCapture> continue_capture(std::size_t slot_count) {
+    return committed_.continue_capture(*capture_, slot_count) ? std::move(capture_) : nullptr;
+  }
   // Writes to the WAL everything that get_metadata and the cells do not cover.
   void rewrite_live_wal_records();
   // The index of the metadata in the store, from which a snapshot starts.
@@ -136,6 +144,7 @@ class ShardState {
   ShardCells& cells_;
   LogIndex applied_index_ = 0;
   LogIndex cached_index_ = 0;
+  std::unique_ptr<ControlCapture> capture_;  // Of committed_.
   ControlState committed_;
   Reservation client_table_;
   Reservation lock_table_;
