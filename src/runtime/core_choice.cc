@@ -17,6 +17,11 @@ constexpr double max_run_share_to_join = 0.6;
 constexpr double max_run_share_to_stay = 0.7;
 // The loop waits while its node's other threads run on its core, and for the context switches.
 constexpr double loop_wait_per_sibling_run_time = 1.5;
+constexpr double min_wal_free_share = 0.1;
+// A late checkpoint gets a third of a busy loop's core (SliceBudget), and then needs the others
+// too.
+constexpr double max_store_share_to_join = 0.15;
+constexpr double max_store_share_to_stay = 0.25;
 
 std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
   const double wait_share =
@@ -31,6 +36,23 @@ std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
     }
   }
   return wait_share <= max_pinned_wait_share ? sample.loop_core : std::nullopt;
+}
+
+// The kernel lets a store thread delay the WAL's thread and the disk's workers until its next tick.
+// So those find no idle core, and the WAL's thread preempts the loop instead.
+bool can_separate_wal_from_store(const MachineSample& sample, std::size_t spare_core_count) {
+  const bool is_separate = sample.separates_wal_from_store;
+  const auto is_free = [&](const CoreSample& core) {
+    return !core.is_claimed && core.core != sample.loop_core &&
+           core.free_share >= min_wal_free_share;
+  };
+  return spare_core_count > 0 && sample.wal_run_share > 0 &&
+         std::ranges::any_of(sample.cores, is_free) &&
+         may_share_core(sample.wal_run_share * static_cast<double>(sample.node_count) /
+                            static_cast<double>(spare_core_count),
+                        is_separate) &&
+         sample.store_run_share <=
+             (is_separate ? max_store_share_to_stay : max_store_share_to_join);
 }
 
 }  // namespace
@@ -60,6 +82,8 @@ CoreChoice choose_cores(const MachineSample& sample) {
   if (!pinned.loop_core || sample.node_count > core_count) {
     return unpinned;
   }
+  pinned.separates_wal_from_store =
+      !pinned.is_wal_on_loop_core && can_separate_wal_from_store(sample, background_count);
   pinned.background_cores.insert(
       std::ranges::lower_bound(pinned.background_cores, *pinned.loop_core), *pinned.loop_core);
   return pinned;

@@ -51,10 +51,12 @@ std::optional<pid_t> find_thread(std::string_view thread_name) {
 }  // namespace
 
 CorePinner::CorePinner(std::optional<unsigned> fixed_core, std::string wal_thread_name,
+                       std::vector<std::string> store_thread_names,
                        std::filesystem::path statistics_path)
     : loop_thread_id_(::gettid()),
       fixed_core_(fixed_core),
       wal_thread_name_(std::move(wal_thread_name)),
+      store_thread_names_(std::move(store_thread_names)),
       statistics_path_(std::move(statistics_path)),
       unpinned_thread_([this](const std::stop_token& stop_token) {
         ::pthread_setname_np(::pthread_self(), "unpinned");
@@ -149,19 +151,42 @@ void CorePinner::revise_choice(MachineSample sample) {
   choice_ = std::move(choice);
 }
 
+std::vector<unsigned> CorePinner::list_chosen_cores(pid_t thread_id) const {
+  const bool is_wal = thread_id == wal_thread_id_;
+  const bool is_store = std::ranges::any_of(
+      store_thread_ids_, [&](const auto& item) { return item.second == thread_id; });
+  if (thread_id == loop_thread_id_ || (is_wal && choice_.is_wal_on_loop_core) ||
+      (is_store && choice_.separates_wal_from_store)) {
+    return choice_.loop_core ? std::vector{*choice_.loop_core} : allowed_cores_;
+  }
+  std::vector<unsigned> cores = choice_.background_cores;
+  if (is_wal && choice_.separates_wal_from_store) {
+    std::erase(cores, choice_.loop_core);
+  }
+  return cores;
+}
+
 // Also for an unchanged choice_: a new thread inherits its cores, and a cpuset can reset them.
 void CorePinner::apply_choice() const {
   set_background_cores(choice_.background_cores);
-  const std::vector loop_cores =
-      choice_.loop_core ? std::vector{*choice_.loop_core} : allowed_cores_;
   for (const pid_t thread_id : list_threads()) {
-    const bool has_loop_cores = thread_id == loop_thread_id_ ||
-                                (thread_id == wal_thread_id_ && choice_.is_wal_on_loop_core);
-    const std::vector<unsigned>& cores = has_loop_cores ? loop_cores : choice_.background_cores;
-    if (thread_id != unpinned_thread_id_ && list_allowed_cores(thread_id) != cores) {
+    if (const std::vector<unsigned> cores = list_chosen_cores(thread_id);
+        thread_id != unpinned_thread_id_ && list_allowed_cores(thread_id) != cores) {
       set_thread_cores(thread_id, cores);
     }
   }
+}
+
+std::chrono::nanoseconds CorePinner::read_store_run_time() {
+  std::chrono::nanoseconds run_time{};
+  for (const std::string& name : store_thread_names_) {
+    if (const auto item = store_thread_ids_.find(name); item != store_thread_ids_.end()) {
+      run_time += read_thread_times(item->second).run_time;
+    } else if (const std::optional<pid_t> thread_id = find_thread(name)) {
+      store_thread_ids_[name] = *thread_id;
+    }
+  }
+  return run_time;
 }
 
 MachineSample CorePinner::read_sample() {
@@ -183,6 +208,7 @@ MachineSample CorePinner::read_sample() {
       std::exchange(loop_times_, read_thread_times(loop_thread_id_));
   const ThreadTimes previous_wal_times = std::exchange(
       wal_times_, wal_thread_id_ ? read_thread_times(*wal_thread_id_) : ThreadTimes());
+  const auto previous_store_run_time = std::exchange(store_run_time_, read_store_run_time());
   const auto now = std::chrono::steady_clock::now();
   const std::chrono::duration<double> interval = now - std::exchange(sample_time_, now);
 
@@ -191,7 +217,9 @@ MachineSample CorePinner::read_sample() {
       .loop_wait_share = (loop_times_.wait_time - previous_loop_times.wait_time) / interval,
       .loop_run_share = (loop_times_.run_time - previous_loop_times.run_time) / interval,
       .wal_run_share = (wal_times_.run_time - previous_wal_times.run_time) / interval,
+      .store_run_share = (store_run_time_ - previous_store_run_time) / interval,
       .is_wal_on_loop_core = choice_.is_wal_on_loop_core,
+      .separates_wal_from_store = choice_.separates_wal_from_store,
       .is_loop_core_new = std::exchange(sampled_loop_core_, choice_.loop_core) != choice_.loop_core,
       .defers_move = make_random_seed() % 2 == 0};
   const auto previous_process_time =

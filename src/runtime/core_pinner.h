@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "runtime/core_affinity.h"
 #include "runtime/core_choice.h"
@@ -21,9 +22,10 @@ namespace tandemkv {
 // follows changes of the cores that the process may use.
 class CorePinner {
  public:
-  // With fixed_core, the other threads keep all cores of the process. Otherwise the thread named
-  // wal_thread_name may share the loop's core; see choose_cores.
+  // With fixed_core, the other threads keep all cores of the process. Otherwise choose_cores places
+  // the named threads.
   CorePinner(std::optional<unsigned> fixed_core, std::string wal_thread_name,
+             std::vector<std::string> store_thread_names,
              std::filesystem::path statistics_path = "/proc/stat");
 
   // The share of the last sample's time that a hypervisor took from the cores of the process.
@@ -41,15 +43,19 @@ class CorePinner {
   bool wait_for_sample(const std::stop_token& stop_token, std::chrono::milliseconds interval);
   // Also updates stolen_share_.
   MachineSample read_sample();
+  std::chrono::nanoseconds read_store_run_time();
   void follow_allowed_cores();
   void revise_choice(MachineSample sample);
+  [[nodiscard]] std::vector<unsigned> list_chosen_cores(pid_t thread_id) const;
   void apply_choice() const;
 
   const pid_t loop_thread_id_;
   const std::optional<unsigned> fixed_core_;
   const std::string wal_thread_name_;
+  const std::vector<std::string> store_thread_names_;
   const std::filesystem::path statistics_path_;
   std::optional<pid_t> wal_thread_id_;  // The thread starts at its first write.
+  std::map<std::string, pid_t> store_thread_ids_;
   std::vector<unsigned> allowed_cores_;
   // A node claims the core of its loop, and one of a range of numbers that depends on
   // allowed_cores_.
@@ -62,6 +68,7 @@ class CorePinner {
   std::optional<unsigned> sampled_loop_core_;
   ThreadTimes loop_times_;
   ThreadTimes wal_times_;
+  std::chrono::nanoseconds store_run_time_{};
   std::chrono::microseconds process_time_{};
   std::map<unsigned, CoreTicks> core_ticks_;
   std::atomic<double> stolen_share_ = 0;

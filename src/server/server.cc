@@ -251,7 +251,8 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
     }
   }
   // Only now, since the threads of recovery would inherit the loop's core.
-  CorePinner core_pinner(options.loop_core, wal_commit_thread_name);
+  CorePinner core_pinner(options.loop_core, wal_commit_thread_name,
+                         {store_batch_thread_name, store_merge_thread_name});
   set_thread_priority(ThreadPriority::EventLoop);
   (*node)->get_fitness_monitor().set_loop_time_source([&] {
     return LoopTimes{loop.get_idle_time(), read_system_clock(CLOCK_THREAD_CPUTIME_ID),

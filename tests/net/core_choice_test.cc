@@ -97,6 +97,35 @@ TEST(CoreChoiceTest, SharesTheLoopCoreUnlessAThirdOfTheCoresRemains) {
   EXPECT_EQ(choose_cores(sample), (CoreChoice{3, {2, 3}}));
 }
 
+TEST(CoreChoiceTest, SeparatesWalFromStoreOnSixCoresWhileBothHaveEnough) {
+  MachineSample usual_sample = make_idle_machine(6, 5);
+  for (const unsigned core : {0, 1, 3, 4}) {
+    usual_sample.cores[core].is_claimed = true;
+  }
+  usual_sample.loop_core = 2;
+  usual_sample.loop_run_share = 0.8;
+  usual_sample.wal_run_share = 0.09;
+  usual_sample.store_run_share = 0.06;
+  EXPECT_EQ(choose_cores(usual_sample), (CoreChoice{2, {2, 5}, false, true}));
+
+  MachineSample sample = usual_sample;
+  for (const auto& [store_run_share, expected] :
+       {std::pair{0.2, false}, {0.1, true}, {0.2, true}, {0.3, false}}) {
+    sample.store_run_share = store_run_share;
+    sample.separates_wal_from_store = choose_cores(sample).separates_wal_from_store;
+    EXPECT_EQ(sample.separates_wal_from_store, expected) << store_run_share;
+  }
+  sample = usual_sample;
+  sample.wal_run_share = 0.15;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{2, {2, 5}}));
+  sample = usual_sample;
+  sample.cores[5].free_share = 0;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{2, {2, 5}}));
+  sample = usual_sample;
+  sample.loop_run_share = 0.3;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{2, {2, 5}, true}));
+}
+
 TEST(CoreChoiceTest, FiveNodesOnFiveCoresTakeOneEach) {
   MachineSample sample = make_idle_machine(5, 5);
   for (CoreSample& core : sample.cores) {

@@ -27,7 +27,7 @@ TEST(CorePinnerTest, FollowsTheStolenTimeOfAFixedCore) {
   const std::vector<unsigned> cores = list_allowed_cores();
   // The pinner restricts the thread that constructs it.
   std::jthread([&] {
-    const CorePinner pinner(cores.front(), "wal", statistics_path);
+    const CorePinner pinner(cores.front(), "wal", {}, statistics_path);
     int user_ticks = 0;
     int stolen_ticks = 0;
     for (const int stolen_percent : {75, 25}) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "store/posix/table_store.h"
 #include "store/tables/index_preloader.h"
 
 namespace tandemkv {
@@ -85,7 +86,7 @@ void WriteThreads::rewrite_files(std::function<void()> callback) {
 }
 
 void WriteThreads::run_batches() {
-  pthread_setname_np(pthread_self(), "store-write");
+  pthread_setname_np(pthread_self(), store_batch_thread_name);
   gate_.attach_thread();
   while (Job* const job = wait_for_job()) {
     StoreBatch& batch = job->batch;
@@ -231,7 +232,7 @@ void WriteThreads::pace_merge(std::size_t byte_count, double min_pressure, Secon
 }
 
 void WriteThreads::run_merges() {
-  pthread_setname_np(pthread_self(), "store-merge");
+  pthread_setname_np(pthread_self(), store_merge_thread_name);
   gate_.attach_thread();
   IndexPreloader preloader(store_);
   while (!store_.files.is_closing) {
