@@ -269,7 +269,7 @@ TEST_F(BackpressureScenario, WritesShortSlicesWhileCheckpointIsOnSchedule) {
         return count >= record_count && cache.dirty_bytes == 0;
       },
       30s);
-  EXPECT_LE(max_slice_count, 4 * Checkpointer::min_slice_record_count);
+  EXPECT_LT(max_slice_count, 256);  // The longest slice has 512 records.
 }
 
 // The memory of a replay was once released only with the last shard, and stopped all writes.
