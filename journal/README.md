@@ -43,6 +43,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [record-store](storage/record-store.md): The CPU cost of writing checkpoints to RocksDB
 - [table-store](storage/table-store.md): The store that replaced RocksDB, bytes written per operation, and the time of a restart
 - [shared-core](storage/shared-core.md): One core per node: the store runs in the loop's idle time and in granted slices
+- [long-steps](storage/long-steps.md): Long steps of the loop beside checkpoints, and the cores of the WAL and the store
 - [sorted-runs](storage/sorted-runs.md): The store for large replicas: runs, paced merges, one read per login, and simulated files
 - [fuzzy-checkpoints](storage/fuzzy-checkpoints.md): Checkpoints and snapshots that do not stop the event loop
 - [deferred-effects](storage/deferred-effects.md): Followers that copy effects to a buffer instead of the cache

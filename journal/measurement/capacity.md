@@ -2,6 +2,7 @@
 
 Model-labelled. Idle 32-vCPU VMs (AMD EPYC), whose one virtual disk interrupts the last core. Five nodes, 40 shards, 2,000 clients, by `reference_run.py`.
 Each figure is **one** run. Latencies are the causal and the strong p99 in ms, whose limits are 1 and 5. The release's figures are in [reference-run](reference-run.md).
+[Long-steps](../storage/long-steps.md) has the later changes of the capture, the batch buffer and the threads' cores, with their figures.
 
 ## Searches
 
@@ -48,7 +49,7 @@ The guess that merges alone cause the misses was wrong: they begin with the firs
 | The batch thread | 1.15 | 1.2 |
 
 - By its samples, the capture of one replica encodes 2,000 clients for 1.1 to 1.7 ms in one step of the loop. The cluster makes ten captures per second, so they alone delay about 0.3% of the requests, of the 1% that a p99 allows.
-  Copying the table at the capture, and encoding the copy in the batch thread, would remove that. It is not built.
+  Copying the table at the capture, and encoding the copy in the batch thread, was the first idea.
 - The worst causal intervals, of 7 to 14 ms, mostly coincide with batches and merges. One had 21 ms of additional `memmove` in the batch thread. A batch that is submitted before `reserve_batch` grows its buffer there by doubling, without a yield point. That is the suspect, and is not verified.
 - The worst strong interval, of 229 ms, had idle cores, so it was probably a stall of the disk.
 
@@ -64,21 +65,14 @@ They may use their loop's core and the sixth one, which also has the WAL threads
 | Default time slice, only on the loop's core | 17,000 | 0.57; 4.4 | 1.7; 6.0 |
 | The second variant | 12,000 | 0.49; 4.1 | 1.5; 5.7 |
 
-**None is in the product.** Each is one run, and the figures improve in the order of the runs, which a settling disk would explain too.
-The fourth is the one to repeat, in alternating full runs. It must also be timed with overloaded saves, since it takes the sixth core from the store.
+Each is one run, and the figures improve in the order of the runs, which a settling disk would explain too.
+The fourth was [repeated and extended](../storage/long-steps.md#placement).
 The recipes' strong p99 is about 4 ms even at 9,000 per core, so little of their limit is left for checkpoints. In the full run, `claim_drop` was their slowest step, with a p50 of 3.6 ms.
 
 ## A full run within the limits
 
 `7690ca90`, `peak_recipes.toml`, six cores, datagrams, 180 s: **13,000 operations/s per core with 0.68; 4.5**, seven checkpoints per node, and a passed audit.
 Its worst intervals, with a causal p99 of 11 to 16 ms, were again in the last 20 s. `peak.toml` was not run in full below 24,500 per core.
-
-## Locks of parked threads
-
-From reading, not reproduced. Two locks break the precondition of `yield_if_due`. The waiter is delayed until the holder's slices suffice, and neither is a deadlock.
-
-- `DiskSpace` counts files, and parks, while it holds `file_mutex_`. The WAL takes that mutex in `release_reserve` on a full disk, and in `reserve_freed_space`.
-- A scan parks while it holds `large_read_mutex`, which other reads of a value above 9 MiB take.
 
 ## Three alternating full runs
 
