@@ -54,6 +54,9 @@ One run of each workload, of 180 and 108 s, with the copying capture. Each cell 
 A thread's time includes the interrupts that hit it, and a loop that is interrupted less batches less, so the costs do not add up to a constant.
 `choose_cores` returns to the first variant when the store takes a quarter of the loop's core, when the WALs would take 70% of the spare cores, or when another program fills those.
 
+In one run on the busy VM, a loop had taken the last core, because a lower one was busy at its start. It stayed there beside a spare core that was 58% idle, and had 2,908 of the cluster's 3,279 iterations above 0.9 ms.
+Interrupts do not count as a wait, so no rule moved it. A loop now leaves the last core when another is free, at most once a minute.
+
 ## Buffers and locks
 
 - The suspect for the peaks of 11 to 16 ms was a batch buffer that doubles. It can, if a batch is submitted before its buffer is reserved, or if the metadata exceeds the buffer's slack. The loop then also unmapped the larger buffer.

@@ -26,10 +26,14 @@ constexpr double max_store_share_to_stay = 0.25;
 std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
   const double wait_share =
       sample.loop_wait_share - loop_wait_per_sibling_run_time * sample.sibling_run_share;
-  if (sample.loop_core && (sample.is_loop_core_new || wait_share <= max_loop_wait_share)) {
+  // A disk with one queue interrupts the last core, which the loop does not see as a wait. So the
+  // loop takes the lowest free core, and has the last one only while no other is free.
+  const bool should_move =
+      wait_share > max_loop_wait_share ||
+      (sample.may_leave_last_core && sample.loop_core == sample.cores.back().core);
+  if (sample.loop_core && (sample.is_loop_core_new || !should_move)) {
     return sample.loop_core;
   }
-  // The lowest, since a disk with one queue interrupts the last core.
   for (const CoreSample& core : sample.cores) {
     if (!core.is_claimed && core.core != sample.loop_core && core.free_share >= min_free_share) {
       return sample.loop_core && sample.defers_move ? sample.loop_core : core.core;

@@ -28,6 +28,8 @@ struct MachineSample {
   bool is_loop_core_new = false;
   // Random, so that two loops on one core separate even if they do not see each other's claims.
   bool defers_move = false;
+  // Rarely set, so that a loop does not keep returning to a core that another program half uses.
+  bool may_leave_last_core = false;
 };
 
 struct CoreChoice {

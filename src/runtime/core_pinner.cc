@@ -18,6 +18,7 @@ namespace {
 
 constexpr auto first_sample_interval = std::chrono::milliseconds(100);
 constexpr auto max_sample_interval = std::chrono::seconds(1);
+constexpr auto min_return_interval = std::chrono::minutes(1);
 constexpr auto peak_check_interval = std::chrono::milliseconds(100);
 
 // Returns false if a stop was requested.
@@ -145,6 +146,9 @@ void CorePinner::revise_choice(MachineSample sample) {
     choice = choose_cores(sample);
   }
   if (choice_.loop_core && choice_.loop_core != choice.loop_core) {
+    if (choice_.loop_core == allowed_cores_.back()) {
+      next_return_time_ = sample_time_ + min_return_interval;
+    }
     spdlog::debug("the event loop leaves core {}", *choice_.loop_core);
     claims_.remove_claim(*choice_.loop_core);
   }
@@ -221,7 +225,8 @@ MachineSample CorePinner::read_sample() {
       .is_wal_on_loop_core = choice_.is_wal_on_loop_core,
       .separates_wal_from_store = choice_.separates_wal_from_store,
       .is_loop_core_new = std::exchange(sampled_loop_core_, choice_.loop_core) != choice_.loop_core,
-      .defers_move = make_random_seed() % 2 == 0};
+      .defers_move = make_random_seed() % 2 == 0,
+      .may_leave_last_core = now >= next_return_time_};
   const auto previous_process_time =
       std::exchange(process_time_, read_system_clock(CLOCK_PROCESS_CPUTIME_ID));
   if (choice_.loop_core && std::ranges::count(choice_.background_cores, *choice_.loop_core) > 0) {

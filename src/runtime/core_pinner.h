@@ -63,6 +63,7 @@ class CorePinner {
   std::int64_t first_node_number_ = 0;
   std::optional<std::int64_t> node_number_;
   CoreChoice choice_;
+  std::chrono::steady_clock::time_point next_return_time_;  // For may_leave_last_core.
   // As of the last sample.
   std::chrono::steady_clock::time_point sample_time_;
   std::optional<unsigned> sampled_loop_core_;

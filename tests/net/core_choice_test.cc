@@ -58,6 +58,19 @@ TEST(CoreChoiceTest, WaitForItsOwnThreadsMovesNoLoop) {
   EXPECT_EQ(choose_cores(sample).loop_core, 0);
 }
 
+TEST(CoreChoiceTest, LeavesTheLastCoreWithoutAWaitOnceAnotherIsFree) {
+  MachineSample sample = make_idle_machine(3, 2);
+  sample.loop_core = 2;
+  sample.cores[0].is_claimed = true;
+  EXPECT_EQ(choose_cores(sample).loop_core, 2);
+  sample.may_leave_last_core = true;
+  EXPECT_EQ(choose_cores(sample).loop_core, 1);
+  sample.cores[1].free_share = 0.2;
+  EXPECT_EQ(choose_cores(sample).loop_core, 2);
+  sample.loop_core = 1;
+  EXPECT_EQ(choose_cores(sample).loop_core, 1);
+}
+
 TEST(CoreChoiceTest, DefersAMoveButNotTheFirstChoice) {
   MachineSample sample = make_idle_machine(3, 1);
   sample.defers_move = true;
