@@ -22,6 +22,8 @@ constexpr auto event_check_interval = std::chrono::microseconds(25);
 // A thread that requests wait for does not always preempt the loop when it wakes.
 constexpr auto scheduling_interval = std::chrono::microseconds(200);
 
+constinit thread_local std::chrono::nanoseconds thread_parked_time{};
+
 // Returns false after the timeout. std::atomic::wait has none, and spins before it blocks.
 bool wait_on_futex(std::atomic<std::uint32_t>& word, std::uint32_t expected,
                    std::chrono::nanoseconds timeout) {
@@ -42,6 +44,8 @@ void BackgroundGate::attach_thread() {
   has_threads_ = true;
 }
 
+std::chrono::nanoseconds BackgroundGate::get_parked_time() { return thread_parked_time; }
+
 void BackgroundGate::yield_core() {
   while (::sched_getcpu() == loop_core_) {
     const std::uint32_t opening_count = opening_count_;
@@ -52,10 +56,12 @@ void BackgroundGate::yield_core() {
       return;
     }
     ++parked_count_;
+    const TimePoint park_time = steady_clock::now();
     end_slice();
     if (!wait_on_futex(opening_count_, opening_count, stall_timeout_)) {
       stalled_iteration_ = iteration;
     }
+    thread_parked_time += steady_clock::now() - park_time;
     --parked_count_;
     if (::sched_getcpu() != loop_core_) {
       end_slice();  // The kernel has found an idle core.

@@ -27,6 +27,8 @@ class BackgroundGate final : public YieldHandler {
   // before the gate is destroyed.
   void attach_thread();
   void yield_core() override;
+  // Of the calling thread, since its start.
+  static std::chrono::nanoseconds get_parked_time();
 
   // The functions below are for the loop's thread. These two enclose each blocking wait.
   void begin_wait(Duration timeout);

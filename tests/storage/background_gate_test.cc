@@ -9,6 +9,7 @@
 
 #include "common/priority_mutex.h"
 #include "runtime/core_affinity.h"
+#include "store/posix/congestion_pause.h"
 #include "store/store_batch.h"
 #include "tests/storage/store_support.h"
 #include "tests/support/process.h"
@@ -175,6 +176,25 @@ TEST_F(BackgroundGateTest, ThreadOnAnotherCoreIgnoresGate) {
   ASSERT_EQ(::pthread_setaffinity_np(thread_.native_handle(), sizeof core_set, &core_set), 0);
   gate_.grant_due_slice();
   expect_running_thread();
+}
+
+TEST_F(BackgroundGateTest, ParkedTimeIsNoCongestionOfTheDisk) {
+  std::atomic<std::chrono::nanoseconds> max_pause;
+  std::optional<ThreadClocks> clocks;
+  start_thread([&] {
+    const ThreadClocks end = ThreadClocks::read_clocks();
+    max_pause = std::max(max_pause.load(), compute_congestion_pause(clocks.value_or(end), end));
+    clocks = end;
+  });
+  gate_.begin_wait(1h);
+  expect_running_thread();
+  gate_.end_wait();
+  expect_parked_thread();
+  std::this_thread::sleep_for(100ms);
+  gate_.begin_wait(1h);
+  expect_running_thread();
+  thread_ = {};
+  EXPECT_LT(max_pause.load(), 200ms);  // The longest pause, which follows 69 ms of congestion.
 }
 
 TEST_F(BackgroundGateTest, HolderOfAwaitedMutexDoesNotPark) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "runtime/background_gate.h"
 #include "runtime/core_affinity.h"
 
 namespace tandemkv {
@@ -23,7 +24,8 @@ nanoseconds get_blocked_time(const ThreadClocks& clocks) {
 
 // ThreadTimes::run_time of a running thread is up to a scheduler tick old.
 ThreadClocks ThreadClocks::read_clocks() {
-  const nanoseconds core_wait_time = read_thread_times(::gettid()).wait_time;
+  const nanoseconds core_wait_time =
+      read_thread_times(::gettid()).wait_time + BackgroundGate::get_parked_time();
   timespec run_time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &run_time);
   return {std::chrono::steady_clock::now().time_since_epoch(),

@@ -11,7 +11,7 @@ struct ThreadClocks {
 
   std::chrono::nanoseconds elapsed_time{};
   std::chrono::nanoseconds run_time{};
-  std::chrono::nanoseconds core_wait_time{};  // Runnable, but without a core.
+  std::chrono::nanoseconds core_wait_time{};  // Runnable without a core, or parked.
 };
 
 // Returns the pause of a store thread after a transfer from start to end. A transfer that blocks
