@@ -18,7 +18,7 @@ That trace costs about a tenth of each core. At 150,000/s it overloaded the node
 | 317 of 602 | Freeing a replaced cache | A quarter of the slice, with prefetching |
 | 282 of 559 | Filling a WAL segment: 128 writes in succession, each of which preempted the loop. Iterations took up to 9 ms | 2 ms between writes, unless the WAL advances faster |
 | 691, in runs of up to 4 ms | `HeapReserve`, clearing a huge page that the host had not yet mapped | None. The kernel cannot be preempted there, and the reserve stopped growing in the first 30 s |
-| 32 of 32 | Unmapping on the loop | See [buffers and locks](#buffers-and-locks) |
+| 32 of 32 | Unmapping on the loop | A later trace of 60 s had none. See [buffers and locks](#buffers-and-locks) |
 
 Runs differ by more than most changes gain. So one process switched between variants every 1.5 s in random order, through a shared page and `sched_setaffinity`, and the first 0.2 s of each slot were dropped.
 A figure is the median of the p99s of 100 ms, which ignores rare stalls. Strong figures come from a histogram with steps of 6 to 12%. The switches are not in the repository.
@@ -28,7 +28,7 @@ A figure is the median of the p99s of 100 ms, which ignores rare stalls. Strong 
 | Design | Longest step with 2,000 clients |
 |---|---|
 | Encode all clients at once | 1.1 to 1.7 ms, and three copies of all encodings of a batch when that is submitted |
-| Copy the control state, and encode it in the store's thread (`CAPTURE_COPY`) | About 0.5 ms by its samples, under the trace's overload |
+| Copy the control state, and encode it in the store's thread | About 0.5 ms by its samples, under the trace's overload |
 | Encode 129 slots per slice, and a client that has not had its turn before it changes. The store's thread sorts and copies (chosen) | An estimated 40 µs |
 
 **The guess that a copy is one `memcpy` of 256 KiB was wrong.** Most of its samples were in the copy constructor itself, so in the hash maps beside the slots. It also grew with the clients, of which a deployment has ten times as many.
