@@ -9,6 +9,9 @@ namespace tandemkv {
 
 class DiskSpace;
 
+inline constexpr const char* store_batch_thread_name = "store-write";
+inline constexpr const char* store_merge_thread_name = "store-merge";
+
 struct TableStoreOptions {
   // Created if it is missing. A store that is too corrupt to open is quarantined (quarantine.h).
   std::filesystem::path directory;

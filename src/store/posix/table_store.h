@@ -8,9 +8,6 @@
 
 namespace tandemkv {
 
-inline constexpr const char* store_batch_thread_name = "store-write";
-inline constexpr const char* store_merge_thread_name = "store-merge";
-
 // Opens the record store of the server. See docs/disk-format.md. Blocks. loop must outlive it, and
 // a snapshot is readable only through the store that made it.
 Result<std::unique_ptr<RecordStore>> open_table_store(const TableStoreOptions& options,

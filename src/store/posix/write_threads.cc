@@ -6,7 +6,7 @@
 #include <cmath>
 #include <utility>
 
-#include "store/posix/table_store.h"
+#include "store/posix/store_options.h"
 #include "store/tables/index_preloader.h"
 
 namespace tandemkv {
