@@ -40,8 +40,19 @@ In the simulator, two senders take at least 1.5 s for a serving receiver, and 1.
 
 After the transfers, the ninth decile of the causal p99 was 24.6 ms in all four runs with the former client, and 3.6 to 4.6 ms in three with [the fix of its lookup](../bugs/availability/lookup-at-erased-replica.md).
 
+## Warming the next leaders
+
+The drain still missed the target, at 2.5 to 2.8 times the strong median. The guess was the sum of all threads that share the loops' cores. But only those of loads preempt a loop, and a profile had them at up to 0.6 cores.
+A follower started all 64 loads of a warming request (H7) at once, which held its loop's core for milliseconds. A node that serves players now starts them 250 µs apart.
+A limit on concurrent loads was not built, since its rate would depend on the disk's latency. The price is at most 4,000 records per second, so a move of a leader with 5,000 cold players takes at least 1.25 s.
+
+| `time_faults.py drain --nodes 7 --server-cores 8`, idle machine, on the disk | Worst 2 s against the time before: causal p99 | Strong p99 |
+|---|---|---|
+| At once, two runs | 5.8; 6.0 | 2.8; 2.6 |
+| 250 µs apart, one run directly after the second | 2.1 | 1.5 |
+
+The snapshots took 4.2 s in both of the adjacent runs. `PlacementScenario.ServingNodeSpreadsTheLoadsThatWarmItsCache` covers it.
+
 ## Still open
 
-**The drain misses the target, at 2.5 to 2.8 times the strong median.** The loops have no long step any more, but the cores' idle time falls from 55% to about 25%. Threads that share the loops' cores take the difference:
-the store's writes (6%), its loads (6%, presumably to warm the next leaders' caches), its scans (4%), and `wal-segments` and `disk-space` in stretches of 3 to 5 ms, in which tmpfs charges their writes as CPU time.
-The pacer sees only the loop's idle time. Next are a rate that follows the core's idle time, turns for cache warming, and a measurement on a real disk with shards of gigabytes.
+The causal p99 of a drain is still slightly above twice the normal. The pacer sees only the loop's idle time, and not the store's writes and scans on its core. Shards of gigabytes were not measured.

@@ -17,6 +17,8 @@ constexpr std::size_t max_batch_key_count = 64;
 constexpr std::size_t max_batch_bytes = 4 * kibibyte;
 // A pass sends no more keys than its shard has requests in this time, so an idle one sends none.
 constexpr std::uint64_t working_set_seconds = 30;
+// A load takes about 60 us of CPU time, so warming takes at most a quarter of a serving core.
+constexpr Duration load_interval{250};
 
 }  // namespace
 
@@ -62,38 +64,72 @@ void CacheWarmer::send_request(NodeId target, Pass& pass) {
   environment_.peers.send_message(target, request);
 }
 
-void CacheWarmer::handle_request(NodeId sender, const WarmRequest& request) {
+CellCache* CacheWarmer::find_warmable_cache(const WarmRequest& request) {
   Replica* const replica = replicas_.find_replica(request.shard);
-  const CacheAccount& account = environment_.cache_account;
-  const Instant now = environment_.clock.get_time();
   // A3: unless the replica is ready to lead, its store may lack committed effects.
   if (replica == nullptr || !replica->get_raft().is_following(request.term) ||
       is_damaged(replica->get_raft_state().get_condition()) ||
-      !environment_.work_scheduler.may_run(Activity::Warming) ||
       !(request.precedes_transfer ? replica->get_cells().prepare_to_lead()
                                   : replica->get_cells().is_ready_to_lead())) {
+    return nullptr;
+  }
+  return &replica->get_state().get_cache();
+}
+
+void CacheWarmer::handle_request(NodeId sender, const WarmRequest& request) {
+  CellCache* const cache = environment_.work_scheduler.may_run(Activity::Warming)
+                               ? find_warmable_cache(request)
+                               : nullptr;
+  if (cache == nullptr) {
     return;
   }
-  CellCache& cache = replica->get_state().get_cache();
+  const CacheAccount& account = environment_.cache_account;
   // The cache evicts the records of followers first.
   const bool has_room = request.precedes_transfer ||
                         account.total_bytes < environment_.memory_budget.get_cache_limit() / 4 * 3;
-  const WarmReply reply{request.shard, request.sequence, has_room && !cache.is_fully_cached()};
+  const WarmReply reply{request.shard, request.sequence, has_room && !cache->is_fully_cached()};
   const auto remaining_count = std::make_shared<std::size_t>(1);
   const auto finish_load = [this, sender, reply, remaining_count](bool is_loaded) {
     if (is_loaded && --*remaining_count == 0) {
       environment_.peers.send_message(sender, reply);
     }
   };
+  WarmRequest header = request;
+  header.keys.clear();
   for (std::size_t index = 0; reply.needs_more && index < request.keys.size(); ++index) {
-    if (Record& record = cache.get_record(request.keys[index]);
-        !cache.is_loaded(record, deadline_cell_name)) {
-      COVER_BRANCH("H7_follower_loads_record");
+    if (!cache->is_loaded(cache->get_record(request.keys[index]), deadline_cell_name)) {
       ++*remaining_count;
-      cache.load_cells({&record}, now, finish_load);
+      queued_loads_.push_back({header, std::string(request.keys[index]), finish_load});
     }
   }
   finish_load(true);
+}
+
+// The threads of loads preempt the event loop, so a whole batch at once would hold up requests for
+// milliseconds (B9, journal/network/snapshot-pacing.md).
+Instant CacheWarmer::start_due_loads() {
+  while (!queued_loads_.empty()) {
+    const Instant now = environment_.clock.get_time();
+    if (now < next_load_time_ &&
+        SnapshotPacer::is_serving_players(environment_.peers.get_own_load())) {
+      return next_load_time_;
+    }
+    QueuedLoad load = std::move(queued_loads_.front());
+    queued_loads_.pop_front();
+    CellCache* const cache = find_warmable_cache(load.request);
+    if (cache == nullptr) {
+      continue;  // The leader repeats its request.
+    }
+    if (Record& record = cache->get_record(load.key);
+        cache->is_loaded(record, deadline_cell_name)) {
+      load.callback(true);
+    } else {
+      COVER_BRANCH("H7_follower_loads_record");
+      next_load_time_ = now + load_interval;
+      cache->load_cells({&record}, now, std::move(load.callback));
+    }
+  }
+  return Instant::max();
 }
 
 void CacheWarmer::handle_reply(NodeId sender, const WarmReply& reply) {

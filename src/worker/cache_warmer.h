@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -59,6 +61,8 @@ class CacheWarmer {
   void handle_reply(NodeId sender, const WarmReply& reply);
   // Call once per tick.
   void run_timers();
+  // Call once per iteration. Returns the latest time for the next one.
+  Instant start_due_loads();
 
  private:
   struct Pass {
@@ -72,6 +76,14 @@ class CacheWarmer {
     Instant reply_time;
   };
 
+  struct QueuedLoad {
+    WarmRequest request;  // Without its keys.
+    std::string key;
+    LoadCallback callback;
+  };
+
+  // Returns null unless the replica may load records for request now.
+  CellCache* find_warmable_cache(const WarmRequest& request);
   [[nodiscard]] bool is_leading(const Pass& pass) const;
   void send_request(NodeId target, Pass& pass);
 
@@ -79,6 +91,8 @@ class CacheWarmer {
   ReplicaSet& replicas_;
   std::map<NodeId, Pass> passes_;
   std::uint64_t last_sequence_ = 0;
+  std::deque<QueuedLoad> queued_loads_;
+  Instant next_load_time_;
 };
 
 }  // namespace tandemkv

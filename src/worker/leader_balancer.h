@@ -18,6 +18,7 @@ class LeaderBalancer {
 
   // Call once per tick.
   void run_timers();
+  Instant start_due_loads() { return warmer_.start_due_loads(); }
   void handle_message(NodeId sender, const WarmRequest& request);
   void handle_message(NodeId sender, const WarmReply& reply) {
     warmer_.handle_reply(sender, reply);

@@ -302,7 +302,7 @@ Instant Worker::run_replicas() {
   readability_checker_.run_pending_work();
   const Instant wake_time =
       std::min({wal_catch_up_.run_pending_work(), history_reader_.run_pending_work(),
-                snapshot_pacer_.run_turns([&](ShardId shard) {
+                balancer_.start_due_loads(), snapshot_pacer_.run_turns([&](ShardId shard) {
                   replicas_.find_replica(shard)->resume_snapshots();
                   scrub_worker_.run_pending_work();
                 })});

@@ -192,6 +192,33 @@ TEST_F(PlacementScenario, ReturningLeadershipsMakeNoRequestWaitForDisk) {
   EXPECT_EQ(count_failed_requests(), 0);
 }
 
+TEST_F(PlacementScenario, ServingNodeSpreadsTheLoadsThatWarmItsCache) {
+  start_with_stored_players();
+  SimulatedNode& node = wait_for_leader(ShardId{0});
+  // The node regains its leaderships, but is not yet warmed as the successor of other leaders.
+  const FilterId warming_filter = filter_messages<WarmRequest>(
+      FilterAction::Drop,
+      [](const Envelope&, const WarmRequest& request) { return !request.precedes_transfer; });
+  node.stop_process(Failure::PowerLoss);
+  read_players(1s);
+  node.start_process();
+  read_players(14s);
+  read_first_shard(1, 1s);
+  ASSERT_EQ(&wait_for_leader(ShardId{0}), &node);
+  get_network().remove_filter(warming_filter);
+
+  // The leaders repeat their passes within a minute.
+  const std::uint64_t& load_count = node.get_node().get_worker().get_cache_account().load_count;
+  const std::uint64_t start_count = load_count;
+  for (Duration time{}; time < 65s; time += 2ms) {
+    const std::uint64_t previous_count = load_count;
+    submit_counted_request(make_get(Causal, "position"));
+    read_players(2ms);
+    ASSERT_LE(load_count - previous_count, 10) << "in 2 ms";
+  }
+  EXPECT_GT(load_count - start_count, 200);
+}
+
 TEST_F(PlacementScenario, NodeThatIsShortOfCpuShedsItsLeaderships) {
   start_with_client();
   const std::uint64_t term_sum = sum_terms();
