@@ -15,8 +15,8 @@ constexpr Duration initial_silence_timeout = milliseconds(2000);
 // frame can be the cause. It returns to the initial value after this long without a failure.
 constexpr Duration max_silence_timeout = milliseconds(64000);
 constexpr std::size_t max_responsive_queued_bytes = std::size_t{4} << 20;
-// A quarter of the latency that the causal path allows. A packet costs a node a fiftieth of it.
-constexpr Duration short_wait{250};
+// An eighth of the latency that the causal path allows (journal/measurement/other-targets.md).
+constexpr Duration short_wait{125};
 // T4: a tenth of the default age at which a leader asks the participants itself.
 constexpr Duration max_discard_delay = milliseconds(200);
 constexpr Duration min_silence = milliseconds(250);
