@@ -29,6 +29,8 @@ MIN_COMPLETED_SHARE = 0.97
 BISECTION_COUNT = 3
 # Asynchronous replicas have the lowest priority. Beyond this lag, they would be falling behind.
 MAX_REPLICA_LAG_SECONDS = 0.25
+# Without pipelining, Valkey's primaries use their whole cores, and leave none to the replicas.
+VALKEY_PIPELINE_INTERVAL_US = 250
 
 
 @dataclass
@@ -58,6 +60,8 @@ def run_contender(contender: Contender, rate: int, seconds: float, options: argp
                   arguments: list[str]) -> harness.Report:
     """Runs on new servers, while no other system has a process."""
     cores = sorted(os.sched_getaffinity(0))
+    if contender.system_name.startswith("valkey") and contender.shape_name == "multiplexed":
+        arguments = [f"--set=submit_interval_us={VALKEY_PIPELINE_INTERVAL_US}", *arguments]
     lag_seconds = 0.0
 
     def sample_lag() -> None:

@@ -28,4 +28,7 @@ At equal rates TandemKV takes less CPU time than either Valkey. It does not hold
 found 42,000 operations/s, which two of three later runs held, against 100,000, which none did. On six cores five loops are not pinned,
 and the generator's own delay has a p99 of 0.2 to 0.4 ms, so the causal limit is marginal for both. The search should be repeated on a larger machine.
 
+A later build (`9105a19`) held 337,000 against 476,000 operations/s on 12 cores of a large VM, and 119,000 against the same with 2,000 clients. Durable Valkey held no rate down to 3,100.
+All these runs had [a weak setup of Valkey](other-targets.md).
+
 Twenty-five Valkey processes have smaller batches than five, so its CPU time per operation is higher than in the first comparison.

@@ -55,7 +55,7 @@ I expected a busy node to lengthen the round trip until batches are large enough
 | 250 µs, without batching of later replies | 16.9 | 1.00 | 299; 3,391 |
 | 250 µs, without late replies to appends | 16.6 | 0.93 | 299; 2,847 |
 
-So one fixed interval remains. No timing can tell 16 callers that wait from an open loop at the same rate: each rule that I worked through on paper (by the span of a batch's arrivals, by
+So one fixed interval remains, which was [later halved](../measurement/other-targets.md#the-wait-of-batching-clients). No timing can tell 16 callers that wait from an open loop at the same rate: each rule that I worked through on paper (by the span of a batch's arrivals, by
 pauses, by the node's duty cycle) had a closed loop that it slowed severalfold, or was the old detector again. The number of open sessions is a fact, and bounds the loss by Little's law.
 The remaining case is a program with thousands of open sessions that keeps a few requests in flight. It gets the throughput of a network with 300 µs of round trip.
 
