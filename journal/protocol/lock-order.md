@@ -49,7 +49,7 @@ each waiting payment would keep its player's record locked for the whole queue, 
 The rows with keys include the gain of keys without a round of clocks (X8), which came between the runs. With the last step, `pay_guilds` reaches 650/s and `trade` 3,972/s.
 
 Losing a drop does not take one round trip. A simultaneous loser waits for the winner's decision, and its failure must then commit behind it: about 1.6 round trips more than the winner needs.
-With a key, the failure is stored by a further write (I3).
+With a key, a further write stored the failure (I3), which [the votes now do](leading-failures.md). A loser that follows the decision takes one round trip.
 
 ## Real processes
 

@@ -9,12 +9,16 @@ namespace tandemkv {
 std::vector<std::pair<ShardId, std::string>> list_committed_effects(
     const std::map<ShardId, TransactionsReply>& cut) {
   std::map<TransactionId, std::string_view> kept_results;
+  std::map<TransactionId, std::string_view> kept_failures;
   for (const auto& [shard, reply] : cut) {
     for (const TransactionId& part : reply.committed) {
       kept_results.try_emplace(part);
     }
     for (const TransactionsReply::SharedOutcome& shared : reply.shared_outcomes) {
       kept_results[shared.part] = shared.outcome;
+    }
+    for (const TransactionsReply::SharedOutcome& shared : reply.shared_failures) {
+      kept_failures[shared.part] = shared.outcome;
     }
   }
   std::vector<std::pair<ShardId, std::string>> committed_effects;
@@ -32,6 +36,10 @@ std::vector<std::pair<ShardId, std::string>> list_committed_effects(
         if (const auto kept = kept_results.find(part); kept != kept_results.end()) {
           ++success_count;
           outcomes += list.collects_outcomes ? kept->second : "";
+        } else if (list.collects_outcomes && kept_failures.contains(part)) {
+          // The client may have reported the failure as stored under the key (I7).
+          committed_effects.emplace_back(shard,
+                                         make_failure_effects(effects, kept_failures.at(part)));
         }
       }
       if (success_count == list.deciding_parts.size()) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/instrumentation.h"
+#include "wire/leading_failure.h"
 #include "wire/results.h"
 
 namespace tandemkv {
@@ -71,6 +72,7 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
       transaction->parts[index].id = ids_.allocate_id(shard);
       transaction->listed_parts.push_back({shard, transaction->parts[index].id});
     }
+    find_leading_part(*transaction);
     transaction->deferral_timer.callback = [this, attempt = transaction.get()] {
       defer_cancellation(*attempt);
     };
@@ -78,6 +80,51 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
     defer_cancellation(*transaction);
   }
   advance_attempt(transaction);
+}
+
+// I7. A failure must follow the session's dependency, so one of the two votes must carry that.
+void TransactionCoordinator::find_leading_part(Transaction& transaction) const {
+  const RequestPlan& plan = transaction.plan;
+  if (!plan.has_idempotency_key || plan.has_several_keys || transaction.order.has_decider ||
+      !context_.has_cluster_version(4)) {
+    return;
+  }
+  for (std::size_t index = 0; index < plan.parts.size(); ++index) {
+    const RequestPart& part = plan.parts[index];
+    std::uint32_t count = part.key_operation_count;
+    while (count < part.operation_indexes.size() &&
+           part.operation_indexes[count] == count - part.key_operation_count) {
+      ++count;
+    }
+    const bool follows_dependency = !transaction.dependency.is_set() ||
+                                    transaction.dependency_shard == part.shard ||
+                                    transaction.dependency_shard == plan.shard;
+    if (count > part.key_operation_count && follows_dependency) {
+      transaction.leading_part_index = index;
+      transaction.leading_part_id = {part.shard, transaction.parts[index].id};
+      transaction.parts[index].leading_operation_count = count;
+      std::ranges::iter_swap(
+          transaction.listed_parts.begin(),
+          std::ranges::find(transaction.listed_parts, plan.shard, &TransactionId::decider));
+    }
+  }
+}
+
+TransactionCoordinator::Vote TransactionCoordinator::Transaction::get_failure_vote() const {
+  if (!leading_part_index) {
+    return Vote::No;
+  }
+  const Vote leading_vote = parts[*leading_part_index].vote;
+  const Vote failure_vote = has_leading_failure         ? Vote::Yes
+                            : leading_vote == Vote::Yes ? Vote::No
+                                                        : leading_vote;
+  const Vote key_vote = *leading_part_index == 0 ? Vote::Yes : parts[0].vote;
+  for (const Vote vote : {Vote::No, Vote::Unsent, Vote::Cancelling, Vote::Unknowable}) {
+    if (failure_vote == vote || key_vote == vote) {
+      return vote == Vote::Unsent ? Vote::No : vote;
+    }
+  }
+  return Vote::Yes;
 }
 
 // T10. A repeated attempt has a decider, whose part is the only one that T4 cancels.
@@ -143,13 +190,15 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
   const AttemptPlan& order = transaction->order;
   const std::size_t index = order.part_indexes[position];
   const RequestPart& part = plan.parts[index];
-  ClientRequest request{.shard = part.shard,
-                        .operations = part.operations,
-                        .id = transaction->parts[index].id,
-                        .is_read_only = !plan.has_mutation,
-                        .settings_version_bound = plan.settings_version_bound,
-                        .collects_outcomes = transaction->prepares_key() && index == 0,
-                        .start_time_us = transaction->history.start_time_us};
+  ClientRequest request{
+      .shard = part.shard,
+      .operations = part.operations,
+      .id = transaction->parts[index].id,
+      .is_read_only = !plan.has_mutation,
+      .settings_version_bound = plan.settings_version_bound,
+      .collects_outcomes = transaction->prepares_key() && index == 0,
+      .start_time_us = transaction->history.start_time_us,
+      .leading_operation_count = transaction->parts[index].leading_operation_count};
   const CallOptions options{.uses_witnesses = order.uses_witnesses};
   if (part.shard == transaction->dependency_shard) {
     request.dependency = transaction->dependency;
@@ -210,6 +259,9 @@ void TransactionCoordinator::handle_vote(const TransactionPointer& transaction,
   } else {
     part.vote = Vote::No;
   }
+  transaction->has_leading_failure |=
+      result.status.is_ok() &&
+      is_leading_failure(part.leading_operation_count, result.reply.outcome, result.reply.result);
   part.may_hold_lock =
       !is_decider && result.reply.outcome == ErrorCode::Ok;  // Also without a vote.
   if (is_decider || (transaction->dependency.is_set() &&
@@ -306,7 +358,8 @@ void TransactionCoordinator::reserve_results(Transaction& transaction, std::size
 void TransactionCoordinator::decide_attempt(const TransactionPointer& transaction) {
   transaction->deferral_timer.unlink();
   const bool is_aborted = transaction->has_vote(Vote::No) || transaction->has_vote(Vote::Unsent);
-  if (!is_aborted && transaction->has_vote(Vote::Cancelling)) {
+  if (is_aborted ? transaction->get_failure_vote() == Vote::Cancelling
+                 : transaction->has_vote(Vote::Cancelling)) {
     if (!std::exchange(transaction->is_indeterminate, true)) {
       transaction->callback({.status = transaction->timeout_status, .is_final = false});
     }
@@ -342,6 +395,10 @@ void TransactionCoordinator::abort_attempt(const TransactionPointer& transaction
     }
   }
   send_decision(transaction, RequestKind::AbortTransaction);
+  if (transaction->get_failure_vote() != Vote::No) {
+    report_leading_failure(transaction);
+    return;
+  }
   // T1: an outcome would confirm the session's causal writes, which can still be lost.
   const bool has_unconfirmed_dependency =
       transaction->dependency.is_set() && !transaction->result.status.is_ok();
@@ -361,6 +418,21 @@ void TransactionCoordinator::abort_attempt(const TransactionPointer& transaction
   } else {
     finish_abort(transaction);
   }
+}
+
+// I7. The failure replaces the answers of all other parts, as it does for a repeat.
+void TransactionCoordinator::report_leading_failure(const TransactionPointer& transaction) {
+  if (transaction->get_failure_vote() == Vote::Yes) {
+    COVER_BRANCH("I7_failure_reported");
+    const bool used_fast_path = transaction->reply.used_fast_path;
+    replace_failure(transaction, transaction->failure->get_vote());
+    transaction->reply.used_fast_path = used_fast_path;
+  } else {
+    transaction->reply = {
+        .status = {ErrorCode::Indeterminate,
+                   "the transaction was aborted, and its failure may be stored under its key"}};
+  }
+  transaction->callback(transaction->result);
 }
 
 // T8. A decider fails while the other parts are locked. Another error than the failure, such as a
@@ -563,27 +635,46 @@ void TransactionCoordinator::report_stored_outcome(Transaction& transaction) {
 void TransactionCoordinator::send_decision(const TransactionPointer& transaction,
                                            RequestKind decision) {
   const bool is_commit = decision == RequestKind::CommitTransaction;
+  // I7: the key's shard stores its own failure, and any other keeps it for that shard.
+  const bool has_kept_failure =
+      transaction->has_leading_failure && transaction->leading_part_index != 0;
+  std::string_view outcomes = is_commit ? transaction->votes.get_successes() : "";
+  if (has_kept_failure && transaction->get_failure_vote() == Vote::Yes) {
+    const OperationFailure& failure = *transaction->failure;
+    outcomes = transaction->key_operations =
+        encode_to_string(PartOutcome{failure.operation_indexes, failure.outcome, failure.result});
+  }
   CallCallback callback;
-  if (is_commit) {
+  if (is_commit || has_kept_failure) {
     callback = [this, transaction](const CallResult& result) {
-      const bool is_released = result.reply.kind == ReplyKind::Committed;
-      if (is_released && --transaction->unanswered_count == 0) {
-        for (const TransactionId& part : transaction->listed_parts) {
-          queue_discard(part);
-        }
+      if (result.reply.kind == ReplyKind::Committed && --transaction->unanswered_count == 0) {
+        discard_results(*transaction);
       }
     };
   }
   for (std::size_t index = 0; index < transaction->parts.size(); ++index) {
     if (transaction->parts[index].may_hold_lock) {
       ++transaction->unanswered_count;
-      caller_.start_call(
-          {.kind = decision,
-           .shard = transaction->plan.parts[index].shard,
-           .transactions = {transaction->listed_parts.front()},
-           .part_outcomes = is_commit && index == 0 ? transaction->votes.get_successes() : ""},
-          context_.get_time() + cleanup_timeout, callback);
+      caller_.start_call({.kind = decision,
+                          .shard = transaction->plan.parts[index].shard,
+                          .transactions = {transaction->listed_parts.front()},
+                          .part_outcomes = index == 0 ? outcomes : ""},
+                         context_.get_time() + cleanup_timeout, callback);
     }
+  }
+  if (has_kept_failure && transaction->unanswered_count == 0) {
+    discard_results(*transaction);
+  }
+}
+
+// An abort has already discarded the yes votes.
+void TransactionCoordinator::discard_results(const Transaction& transaction) {
+  if (transaction.has_leading_failure) {
+    queue_discard(transaction.leading_part_id);
+    return;
+  }
+  for (const TransactionId& part : transaction.listed_parts) {
+    queue_discard(part);
   }
 }
 

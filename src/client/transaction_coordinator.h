@@ -25,7 +25,7 @@ struct TransactionAttempt {
   Position dependency;  // Unset, unless TransactionCoordinator::can_carry_dependency holds.
 };
 
-// Runs single attempts of cross-shard transactions (T1, T2, T6, T8, I1 to I5), and releases their
+// Runs single attempts of cross-shard transactions (T1, T2, T6, T8, I1 to I7), and releases their
 // locks and results.
 class TransactionCoordinator {
  public:
@@ -56,7 +56,8 @@ class TransactionCoordinator {
     RequestId id;  // Unset if no other request names it.
     Vote vote = Vote::Unsent;
     bool may_hold_lock = false;
-    std::string part_outcomes;  // Of its request.
+    std::string part_outcomes;                  // Of its request.
+    std::uint32_t leading_operation_count = 0;  // Of its request.
   };
 
   // What the attempt that confirms a failure (T8), or stores it (I3), refers to.
@@ -90,6 +91,10 @@ class TransactionCoordinator {
     VoteCollector votes;
     Status refusal;  // Of a part that its leader has found invalid without evaluating it.
     std::string key_operations;  // Of the latest call that tests or stores a key.
+    // I7: the part with the request's first operation, if the votes can store its failure.
+    std::optional<std::size_t> leading_part_index;
+    TransactionId leading_part_id;
+    bool has_leading_failure = false;
     bool has_used_key = false;
     // I1: the highest state of its keys, and the result of the call that has found it.
     KeyState key_state = KeyState::Unused;
@@ -106,11 +111,15 @@ class TransactionCoordinator {
       return (is_decider(part_index) && !confirmation) || !order.has_decider;
     }
     [[nodiscard]] bool prepares_key() const { return plan.has_idempotency_key && !is_decider(0); }
+    // I7: returns Yes if the votes store a failure under the key, No if they never will, and
+    // otherwise the state of a vote on which that depends.
+    [[nodiscard]] Vote get_failure_vote() const;
   };
   using TransactionPointer = std::shared_ptr<Transaction>;
 
   void await_leaders(const TransactionPointer& transaction);
   void begin_attempt(const TransactionPointer& transaction);
+  void find_leading_part(Transaction& transaction) const;
   void defer_cancellation(Transaction& transaction);
   void advance_attempt(const TransactionPointer& transaction);
   void send_next_parts(const TransactionPointer& transaction);
@@ -124,6 +133,7 @@ class TransactionCoordinator {
   void reserve_results(Transaction& transaction, std::size_t part_index);
   void decide_attempt(const TransactionPointer& transaction);
   void abort_attempt(const TransactionPointer& transaction);
+  void report_leading_failure(const TransactionPointer& transaction);
   void finish_abort(const TransactionPointer& transaction);
 
   [[nodiscard]] static bool needs_confirmation(const Transaction& transaction);
@@ -140,6 +150,7 @@ class TransactionCoordinator {
   static void report_stored_outcome(Transaction& transaction);
 
   void send_decision(const TransactionPointer& transaction, RequestKind decision);
+  void discard_results(const Transaction& transaction);
   void queue_discard(const TransactionId& id);
   void send_discards();
 

@@ -40,12 +40,15 @@ struct TransactionsReply {
   std::vector<TransactionId> committed;      // One per kept result (T4).
   std::vector<PartList> part_lists;
   std::vector<SharedOutcome> shared_outcomes;  // I5.
+  std::vector<SharedOutcome> shared_failures;  // I7. These parts are not in committed.
 
   // D5 compares the hashes of this encoding, so it must equal that of the previous release.
   static void visit_fields(auto& self, auto& visit) {
     visit(self.prepared_parts, self.committed);
-    visit.visit_added_if(!self.part_lists.empty() || !self.shared_outcomes.empty(), self.part_lists,
-                         self.shared_outcomes);
+    const bool has_failures = !self.shared_failures.empty();
+    visit.visit_added_if(!self.part_lists.empty() || !self.shared_outcomes.empty() || has_failures,
+                         self.part_lists, self.shared_outcomes);
+    visit.visit_added_if(has_failures, self.shared_failures);
   }
 };
 

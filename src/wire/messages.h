@@ -222,11 +222,12 @@ enum class RequestKind : std::uint8_t {
   // With further transactions, the items are the ids of all parts, on distinct shards (T4, T6).
   Prepare = 9,
   // For transactions[0] (T2): Committed once no failover can restore its lock. After an abort,
-  // is_contended tells a client of release 0.3.3 that the lock has blocked a request.
+  // is_contended tells a client of release 0.3.3 that the lock has blocked a request. An abort with
+  // part_outcomes stores that failure under the lock's idempotency key (I7).
   CommitTransaction = 10,
   AbortTransaction = 11,
   // T4: Committed, with outcome Ok if no failover can restore a lock of any of transactions,
-  // or else Conflict.
+  // or else Conflict. It cancels those that name an unexecuted part of this shard (I7).
   ConfirmRelease = 12,
   // T4: discards the kept results of transactions, whose participants have all answered a decision
   // or ConfirmRelease; epoch covers those answers. There is no reply.
@@ -323,7 +324,7 @@ struct ClientRequest {
   std::uint64_t settings_version_bound = 0;
   // I5: this is the Prepare of an idempotency key, or a Cancel that asks for a shared outcome.
   bool collects_outcomes = false;
-  // I5: encoded PartOutcomes, in the key's CommitTransaction. A part that has any shares them,
+  // I5: encoded PartOutcomes, in the key's decision. A part that has any shares them,
   // after it has completed the last one with its own outcome and result.
   std::string_view part_outcomes;
   // T7: unless it is 0, a queued part fails with Conflict after this long a wait for older ones.
@@ -343,6 +344,9 @@ struct ClientRequest {
   // waits, so a wrong clock changes no answer.
   std::int64_t start_time_us = 0;
   CancelMode cancel_mode = CancelMode::Bar;
+  // I7: this many operations of a parallel prepare precede all of the other parts, and a failure of
+  // one of them is stored under the idempotency key. transactions[0] is then the key's part.
+  std::uint32_t leading_operation_count = 0;
 
   [[nodiscard]] bool is_transaction_part() const {
     return kind == RequestKind::Prepare || !participants.empty();
@@ -366,7 +370,8 @@ struct ClientRequest {
             self.witness_time_ms, self.waits_for_lock, self.is_read_only);
     }
     // Most requests have none of these, and stored witness records may lack them.
-    const bool has_order = self.start_time_us != 0 || self.cancel_mode != CancelMode::Bar;
+    const bool has_order = self.start_time_us != 0 || self.cancel_mode != CancelMode::Bar ||
+                           self.leading_operation_count != 0;
     const bool has_fence_bound =
         self.fence_bound != 0 || self.checksum != 0 || has_order || self.time_bound_ms != 0;
     const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || has_fence_bound;
@@ -384,6 +389,7 @@ struct ClientRequest {
     }
     visit.visit_added_if(self.checksum != 0 || has_order, self.checksum);
     visit.visit_added_if(has_order, self.start_time_us, self.cancel_mode);
+    visit.visit_added_if(self.leading_operation_count != 0, self.leading_operation_count);
   }
 };
 

@@ -19,12 +19,14 @@ TransactionsReply FrozenShard::get_transactions() const {
   }
   for (const auto& [id, result] : control_state.list_kept_results()) {
     // The outcome of an expired client's deferred request is kept even if it is a failure (D7).
-    if (result->completion.is_cancelled || result->completion.outcome != ErrorCode::Ok) {
-      continue;
+    const bool is_success =
+        !result->completion.is_cancelled && result->completion.outcome == ErrorCode::Ok;
+    if (is_success) {
+      reply.committed.push_back({shard, id});
     }
-    reply.committed.push_back({shard, id});
     if (!result->shared_outcome.empty()) {
-      reply.shared_outcomes.push_back({{shard, id}, result->shared_outcome});
+      (is_success ? reply.shared_outcomes : reply.shared_failures)
+          .push_back({{shard, id}, result->shared_outcome});
     }
   }
   return reply;

@@ -74,6 +74,31 @@ TEST(LockResolutionTest, TakesNoKeptFailureForASuccess) {
   }
 }
 
+TEST(LockResolutionTest, StoresKeptLeadingFailureUnderKeyAndAppliesNothingElse) {
+  const std::string fingerprint = encode_to_string(std::uint64_t{7});
+  const Effect deadline{{}, deadline_cell_name, "b9"};
+  std::map<ShardId, TransactionsReply> cut = make_cut();
+  cut[key_shard].prepared_parts[0].effects =
+      encode_key_effects(fingerprint + "own") +
+      encode_to_string(deadline, Effect{"player", "fitem", "bsword"});
+  FrozenShard frozen{item_shard};
+  frozen.control_state.apply_entry(
+      {.kind = EntryKind::Prepare,
+       .id = item_part.request,
+       .outcome = ErrorCode::ConditionFailed,
+       .detail = encode_to_string(PrepareDetail{
+           .transaction = key_part, .other_parts = {key_part}, .shared_outcome = "failure"})},
+      1);
+  ASSERT_TRUE(decode_fields(encode_to_string(frozen.get_transactions()), cut[item_shard]));
+
+  EXPECT_THAT(list_committed_effects(cut),
+              ElementsAre(Pair(key_shard,
+                               encode_to_string(Effect{make_idempotency_record_key("order"),
+                                                       field_cell_tag + std::string(outcome_field),
+                                                       bytes_value_tag + fingerprint + "failure"},
+                                                deadline))));
+}
+
 TEST(LockResolutionTest, AbortsParallelTransactionThatLacksVote) {
   EXPECT_THAT(list_committed_effects(make_cut()), IsEmpty());
 }

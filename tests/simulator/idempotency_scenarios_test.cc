@@ -256,11 +256,16 @@ TEST_F(IdempotencyScenario, ReportsNoFalseFirstConditionWhileKeyIsUnreachable) {
                 .status.code,
             ErrorCode::Indeterminate);
   const TestSession session = open_unrecorded_session();
+  const TestSession second_session = open_unrecorded_session();
   filter_messages<ClientRequest>(FilterAction::Drop, [](const Envelope&, const auto& message) {
     return message.shard == key_shard;
   });
+  Request with_two_keys = Request(request).set_timeout(100ms);
+  with_two_keys.add_idempotency_key({make_idempotency_key(first_shard), 1h});
+  EXPECT_EQ(execute_request(second_session, with_two_keys).status.code, ErrorCode::Unavailable);
+  // The client cannot tell whether the votes store the failure (I7).
   EXPECT_EQ(execute_request(session, Request(request).set_timeout(100ms)).status.code,
-            ErrorCode::Unavailable);
+            ErrorCode::Indeterminate);
 }
 
 // The parameters are the shards of the two keys, and whether the result key's shard must decide.

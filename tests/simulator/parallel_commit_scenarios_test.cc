@@ -60,6 +60,24 @@ class ParallelCommitScenario : public ScenarioTest {
     }
   }
 
+  void expect_trade_with_late_prepare(ShardId early_shard, ShardId late_shard) {
+    start_trader();
+    filter_requests(FilterAction::Drop, RequestKind::Cancel);
+    filter_trader(FilterAction::Drop, late_shard, RequestKind::CommitTransaction);
+    const FilterId filter = filter_trader(FilterAction::Stall, late_shard, RequestKind::Prepare);
+    filter_trader(FilterAction::Drop, late_shard, RequestKind::Witness);
+    const PendingReply reply = submit_request(trader_, make_trade());
+    run_for(1s);
+    raise_watermark(early_shard);  // Before the client replaces its idle id.
+    run_for(5s);
+    get_network().remove_filter(filter);
+    ASSERT_TRUE(wait_for_reply(reply).is_ok());
+    run_for(6s);
+    crash_trader();
+
+    expect_item("traded");
+  }
+
   TestSession trader_;
 };
 
@@ -91,21 +109,12 @@ TEST_F(ParallelCommitScenario, BarsPrepareThatArrivesAfterOthersHaveAborted) {
 }
 
 TEST_F(ParallelCommitScenario, KeepsVoteUntilLatePrepareIsDecided) {
-  start_trader();
-  filter_requests(FilterAction::Drop, RequestKind::Cancel);
-  filter_trader(FilterAction::Drop, second_shard, RequestKind::CommitTransaction);
-  const FilterId filter = filter_trader(FilterAction::Stall, second_shard, RequestKind::Prepare);
-  filter_trader(FilterAction::Drop, second_shard, RequestKind::Witness);
-  const PendingReply reply = submit_request(trader_, make_trade());
-  run_for(1s);
-  raise_watermark(first_shard);  // Before the client replaces its idle id.
-  run_for(5s);
-  get_network().remove_filter(filter);
-  ASSERT_TRUE(wait_for_reply(reply).is_ok());
-  run_for(6s);
-  crash_trader();
+  expect_trade_with_late_prepare(first_shard, second_shard);
+}
 
-  expect_item("traded");
+// A confirmation cancels only the part whose id is the transaction's, which is the last (I7).
+TEST_F(ParallelCommitScenario, KeepsVoteUntilLateFirstPrepareIsDecided) {
+  expect_trade_with_late_prepare(second_shard, first_shard);
 }
 
 TEST_F(ParallelCommitScenario, ReportsLostVoteAsIndeterminateAndHoldsReadsOfEachShard) {

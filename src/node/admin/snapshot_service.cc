@@ -336,14 +336,17 @@ void SnapshotService::read_transactions(const Request& request) {
           find_frozen_shard(request.set, request.arguments.at("shard"), request.responder)) {
     const TransactionsReply reply = frozen->get_transactions();
     // The command of release 0.3.3 would ignore such effects, and store half of a transaction
-    // (T11).
-    if (!request.arguments.value("applies_additions", false) &&
+    // (T11). It cannot decode a shared failure (I7).
+    const bool has_addition =
         std::ranges::any_of(reply.prepared_parts, [](const TransactionsReply::PreparedPart& part) {
           return !list_added_fields(part.effects).empty();
-        })) {
-      request.responder.send_error({ErrorCode::InvalidArgument,
-                                    "the snapshot has a prepared add_to_field; use the tandemkv "
-                                    "command of release 0.4.0 or later"});
+        });
+    if (!request.arguments.value("applies_additions", false) &&
+        (has_addition || !reply.shared_failures.empty())) {
+      request.responder.send_error(make_error(
+          ErrorCode::InvalidArgument,
+          "the snapshot has {}; use the tandemkv command of release 0.4.0 or later",
+          has_addition ? "a prepared add_to_field" : "the failed vote of a keyed transaction"));
       return;
     }
     request.responder.send_bytes(encode_to_string(reply));

@@ -17,7 +17,8 @@ struct LockResolution {
   bool collects_outcomes = false;
   std::size_t part_count = 0;
   std::size_t answer_count = 0;  // Timeouts included.
-  std::size_t success_count = 0;
+  std::size_t vote_count = 0;
+  bool has_no_vote = false;
   std::string part_outcomes;
 
   void handle_answer(const ClientReply& reply) {
@@ -25,12 +26,20 @@ struct LockResolution {
     if (reply.kind < ReplyKind::Committed || reply.kind > ReplyKind::Expired) {
       return;
     }
-    if (reply.kind != ReplyKind::Committed || reply.outcome != ErrorCode::Ok) {
-      send_decision(RequestKind::AbortTransaction, {});
+    const bool is_yes = reply.kind == ReplyKind::Committed && reply.outcome == ErrorCode::Ok;
+    const std::string_view shared_outcome = collects_outcomes ? reply.result : "";
+    if (!is_yes && !shared_outcome.empty()) {
+      COVER_BRANCH("I7_failure_collected");
+      send_decision(RequestKind::AbortTransaction, shared_outcome);
       return;
     }
-    part_outcomes += collects_outcomes ? reply.result : "";
-    if (++success_count == part_count) {
+    has_no_vote |= !is_yes;
+    part_outcomes += shared_outcome;
+    const bool has_all_votes = ++vote_count == part_count;
+    // I7: a missing vote may be a failure that the client has reported as stored under the key.
+    if (has_no_vote && (has_all_votes || !collects_outcomes)) {
+      send_decision(RequestKind::AbortTransaction, {});
+    } else if (has_all_votes) {
       COVER_BRANCH("T4_lock_committed");
       send_decision(RequestKind::CommitTransaction, part_outcomes);
     }

@@ -224,8 +224,15 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
       entry.effects = deferred_effects =
           defer_additions(operations, entry.effects, evaluation.additions);
     }
+    // I7: the effects of a failure are those on the key's record, and need no decision.
+    const bool stores_failure =
+        request.collects_outcomes && is_leading_failure(request, evaluation);
+    if (stores_failure) {
+      COVER_BRANCH("I7_prepare_stores_failure");
+    }
     entry.detail = encode_detail(
-        PrepareDetail{request.transactions.front(), footprint, std::exchange(entry.effects, {}),
+        PrepareDetail{request.transactions.front(), footprint,
+                      stores_failure ? "" : std::exchange(entry.effects, {}),
                       list_other_parts(request), request.collects_outcomes, epoch, shared_outcome});
   } else if (request.kind != RequestKind::CausalWrite) {
     entry.kind = EntryKind::StrongWrite;
@@ -252,8 +259,12 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
 void Executor::execute_decision(const ClientRequest& decision) {
   const TransactionId& transaction = decision.transactions.front();
   Lock lock = *latest_.get_locks().find_item(transaction);
-  add_part_outcomes(lock.prepared_effects, decision.part_outcomes);
   const bool is_commit = decision.kind == RequestKind::CommitTransaction;
+  if (is_commit) {
+    add_part_outcomes(lock.prepared_effects, decision.part_outcomes);
+  } else {
+    lock.prepared_effects = make_failure_effects(lock.prepared_effects, decision.part_outcomes);
+  }
   if (is_commit && !list_added_fields(lock.prepared_effects).empty()) {
     COVER_BRANCH("T11_additions_committed");
     lock.prepared_effects =
@@ -265,7 +276,7 @@ void Executor::execute_decision(const ClientRequest& decision) {
   append_entry({.kind = EntryKind::Decision,
                 .detail = encode_detail(
                     DecisionDetail{transaction, !is_commit && !lock.other_parts.empty()}),
-                .effects = is_commit ? std::string_view(lock.prepared_effects) : ""});
+                .effects = lock.prepared_effects});
   std::vector<Operation>& operations = environment_.scratch.lock_operations;
   decode_trusted_operations(lock.operations, operations);
   versions_.mark_records(operations, log_.get_last_index());

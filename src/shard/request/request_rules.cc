@@ -656,7 +656,8 @@ void RequestRules::run_decision(Attempt& attempt) {
   const bool has_lock = latest_.get_locks().find_item(transaction) != nullptr;
   const bool is_abort = attempt.request.kind == RequestKind::AbortTransaction;
   // The entry would copy this leader's version of the prepared effects to all replicas (D4).
-  if (!is_abort && executor_.get_hash_mismatch().may_control_state_differ()) [[unlikely]] {
+  if ((!is_abort || !attempt.request.part_outcomes.empty()) &&
+      executor_.get_hash_mismatch().may_control_state_differ()) [[unlikely]] {
     gate_.refuse_for_damage(attempt);
     return;
   }
@@ -695,6 +696,16 @@ void RequestRules::run_confirmation(Attempt& attempt) {
   const bool has_lock = absl::c_any_of(attempt.request.transactions, [&](const TransactionId& id) {
     return locks.find_item(id) != nullptr;
   });
+  // I7: a failure is kept without a lock, so the prepare of its key may still be on its way.
+  for (const auto& [shard, id] : attempt.request.transactions) {
+    if (shard == raft_.get_shard() && latest_.find_request(id).state == RequestState::New) {
+      if (!gate_.reserve_capacity(attempt, control_entry)) {
+        return;
+      }
+      COVER_BRANCH("I7_late_prepare_cancelled");
+      executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
+    }
+  }
   if (gate_.reserve_capacity(attempt, held_reply)) {
     replies_.send_reply_after_commit(
         attempt.get_address(),

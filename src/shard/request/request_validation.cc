@@ -121,6 +121,7 @@ Status validate_request(const ClientRequest& request, const ClusterConfig& confi
   if (request.transactions.size() > max_transaction_id_count ||
       (request.max_lock_wait_ms != 0 && request.view.is_set()) ||
       request.cancel_mode > CancelMode::Wound ||
+      (request.leading_operation_count != 0 && request.transactions.size() < 2) ||
       !absl::c_all_of(request.transactions, has_decider) ||
       (kind == Prepare && request.transactions.empty()) ||
       ((kind == Prepare || kind == Witness) && !has_valid_part_list(request)) ||

@@ -4,6 +4,7 @@
 
 #include "common/instrumentation.h"
 #include "data/evaluator.h"
+#include "wire/leading_failure.h"
 #include "wire/messages.h"
 #include "wire/results.h"
 
@@ -25,9 +26,14 @@ inline std::string_view get_omitted_result() {
   return result;
 }
 
-// I5: returns an empty string if the part shares nothing.
+inline bool is_leading_failure(const ClientRequest& request, const Evaluation& evaluation) {
+  return is_leading_failure(request.leading_operation_count, evaluation.outcome, evaluation.result);
+}
+
+// I5, I7: returns an empty string if the part shares nothing.
 inline std::string make_shared_outcome(const ClientRequest& request, const Evaluation& evaluation) {
-  if (request.part_outcomes.empty() || evaluation.outcome != ErrorCode::Ok) [[likely]] {
+  if (request.part_outcomes.empty() || (evaluation.outcome != ErrorCode::Ok &&
+                                        !is_leading_failure(request, evaluation))) [[likely]] {
     return {};
   }
   return std::string(request.part_outcomes) +

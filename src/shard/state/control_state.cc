@@ -81,6 +81,8 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       add_completion();
       if (entry.outcome == ErrorCode::Ok) {
         apply_yes_vote(entry, index);
+      } else {
+        apply_no_vote(entry, index);
       }
       break;
     case EntryKind::Decision:
@@ -186,6 +188,20 @@ void ControlState::apply_yes_vote(const Entry& entry, LogIndex index) {
   insert_lock(detail.transaction,
               {index, std::string(detail.operations), std::string(detail.prepared_effects),
                entry.id, std::move(detail.other_parts), detail.collects_outcomes});
+}
+
+// I7: a leading failure decides an outcome, as a yes vote does. Any other no vote changes nothing.
+void ControlState::apply_no_vote(const Entry& entry, LogIndex index) {
+  const auto detail = decode_trusted<PrepareDetail>(entry.detail);
+  if (!detail.shared_outcome.empty() || !entry.effects.empty()) {
+    entry_epoch_ = std::max(entry_epoch_, detail.epoch);
+  }
+  if (!detail.shared_outcome.empty()) {
+    keep_result(entry, index,
+                {.participants = {detail.transaction.decider},
+                 .transaction = detail.transaction,
+                 .shared_outcome = std::string(detail.shared_outcome)});
+  }
 }
 
 void ControlState::apply_decision(const DecisionDetail& detail, FreedResults freed_results) {

@@ -21,6 +21,7 @@
 namespace tandemkv {
 
 // T4: the success of a part, kept until no other shard holds a lock of its transaction.
+// I7: or its leading failure, whose only participant is the shard of the idempotency key.
 // D7: without participants, the outcome of a deferred request whose client has expired.
 struct KeptResult {
   Completion completion;
@@ -161,6 +162,7 @@ class ControlState {
 
   void keep_result(const Entry& entry, LogIndex index, KeptResult kept);
   void apply_yes_vote(const Entry& entry, LogIndex index);
+  void apply_no_vote(const Entry& entry, LogIndex index);
   void apply_decision(const DecisionDetail& detail, FreedResults freed_results);
   void apply_hash_mismatch(HashMismatch mismatch);
   void encode_extensions(ByteBuffer& output) const;

@@ -23,10 +23,10 @@ enum class EntryKind : std::uint8_t {
   // These have a request id.
   CausalWrite = 1,
   StrongWrite = 2,  // StrongWriteDetail.
-  Prepare = 3,      // PrepareDetail.
+  Prepare = 3,      // PrepareDetail. Only a failure can have effects (I7).
   Cancel = 4,
   // These have none.
-  Decision = 5,            // DecisionDetail. A commit has the prepared effects.
+  Decision = 5,            // DecisionDetail. It has the prepared effects, or those of I7.
   DiscardResults = 6,      // A vector of the deciders' RequestIds.
   ExpireRecord = 7,        // Empty, or continued_removal_detail.
   ExpireClients = 8,       // ClientExpiryDetail.

@@ -12,9 +12,10 @@ constexpr std::size_t max_unassigned_key_count_in_outage = 1024;
 
 }  // namespace
 
-// The effects of a prepare enter the log with its decision.
+// The effects of a yes vote enter the log with its decision.
 void UnassignedKeys::add_entry(const Entry& entry) {
-  if (entry.kind != EntryKind::StrongWrite && entry.kind != EntryKind::Decision) {
+  if (entry.kind != EntryKind::StrongWrite && entry.kind != EntryKind::Prepare &&
+      entry.kind != EntryKind::Decision) {
     return;
   }
   visit_effects(entry.effects, [&](const Effect& effect, bool /*is_new_record*/) {
