@@ -182,7 +182,7 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
     const bool is_loaded = result.is_ok();
     --record.pin_count;
     if (is_loaded) {
-      merge_stored_cells(load, *result);
+      merge_stored_cells(load, result->pairs.get_view(), result->next_key);
     }
     if (record.has_large_value) {
       queue_truncation(record, loaded_records_);
@@ -196,14 +196,67 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
                     std::move(handle_result));
 }
 
+void CellCache::load_neighbors(std::vector<Record*> records, std::size_t max_bytes,
+                               std::function<void()> callback) {
+  for (Record* record : records) {
+    ++record->pin_count;
+  }
+  set_store_prefix(records.back()->get_key());
+  KeyRange range = get_prefix_range(store_key_);
+  set_store_prefix(records.front()->get_key());
+  range.begin = store_key_;
+  store_.scan_range(std::move(range), max_bytes, nullptr,
+                    [this, records = std::move(records), callback = std::move(callback),
+                     alive = std::weak_ptr(load_callbacks_)](const Result<ScanResult>& result) {
+                      if (alive.expired()) {
+                        return;
+                      }
+                      for (Record* record : records) {
+                        --record->pin_count;
+                      }
+                      if (result.is_ok()) {
+                        merge_neighbors(records, *result);
+                      }
+                      callback();
+                    });
+}
+
+void CellCache::merge_neighbors(std::span<Record* const> records, const ScanResult& result) {
+  std::string_view pairs = result.pairs.get_view();
+  // Removes the pairs before end_key, and returns them.
+  const auto take_pairs = [&](std::string_view end_key) {
+    const std::string_view first_pairs = pairs;
+    for (Decoder decoder(pairs); !decoder.is_at_end(); pairs = decoder.get_remainder()) {
+      StorePair pair;
+      if (decoder(pair); pair.key >= end_key) {
+        break;
+      }
+    }
+    return first_pairs.substr(0, first_pairs.size() - pairs.size());
+  };
+  for (Record* record : records) {
+    set_store_prefix(record->get_key());
+    const KeyRange range = get_prefix_range(store_key_);
+    if (!result.next_key.empty() && result.next_key < range.end) {
+      return;
+    }
+    take_pairs(range.begin);
+    merge_stored_cells({record}, take_pairs(range.end), {});
+    if (record->has_large_value) {
+      queue_truncation(*record, loaded_records_);
+    }
+  }
+}
+
 // The record has been pinned since the read began, so it holds every cell written since then.
-void CellCache::merge_stored_cells(const CellLoad& load, const ScanResult& result) {
+void CellCache::merge_stored_cells(const CellLoad& load, std::string_view pairs,
+                                   std::string_view next_key) {
   Record& record = *load.record;
   const std::string_view first_name = load.first_name;
   set_store_prefix(record.get_key());
   const bool has_loaded_names = record.is_complete || loaded_names_.contains(&record);
   std::size_t added_bytes = 0;
-  for (Decoder decoder(result.pairs.get_view()); !decoder.is_at_end();) {
+  for (Decoder decoder(pairs); !decoder.is_at_end();) {
     StorePair pair;
     decoder(pair);
     const std::string_view name = pair.key.substr(store_prefix_size_);
@@ -234,12 +287,11 @@ void CellCache::merge_stored_cells(const CellLoad& load, const ScanResult& resul
   }
   loaded_bytes_ += std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(added_bytes), 0);
   change_memory_bytes(record, 0, added_bytes);
-  if (!record.is_complete && (!first_name.empty() || !result.next_key.empty())) {
+  if (!record.is_complete && (!first_name.empty() || !next_key.empty())) {
     COVER_BRANCH("cache_partial_load");
-    loaded_names_[&record].add_range(std::string(first_name),
-                                     result.next_key.empty()
-                                         ? std::string(cell_name_end)
-                                         : result.next_key.substr(store_prefix_size_));
+    loaded_names_[&record].add_range(
+        std::string(first_name),
+        std::string(next_key.empty() ? cell_name_end : next_key.substr(store_prefix_size_)));
     if (get_loaded_end(record, "") != cell_name_end) {
       return;
     }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -125,6 +126,11 @@ class CellCache {
   // first. If the store cannot read it, the record is unchanged. The value is whole unless this
   // load, or one in progress that it joins, lacks needs_large_values.
   void load_cells(const CellLoad& load, Instant now, LoadCallback callback);
+  // Loads records, which are sorted by key, by one scan from the first to the last, and then calls
+  // callback as load_cells does. It omits those beyond max_bytes of the store, or all after an
+  // error. Precondition: records is not empty.
+  void load_neighbors(std::vector<Record*> records, std::size_t max_bytes,
+                      std::function<void()> callback);
 
   // Selects the cells that are dirty now for write_back_records.
   void begin_write_back();
@@ -171,6 +177,8 @@ class CellCache {
 
   [[nodiscard]] bool is_fully_cached() const { return is_fully_cached_; }
   [[nodiscard]] const RecordTable& get_table() const { return table_; }
+  // In the order in which they became dirty. The write-back removes them from the front.
+  [[nodiscard]] const std::deque<Record*>& get_dirty_records() const { return dirty_records_; }
   // These two prefetch, in this order, what a write needs apart from its record.
   void prefetch_members(PrefetchList& list) const {
     list.add_members(first_live_version, freeze_parity_);
@@ -218,7 +226,9 @@ class CellCache {
   [[nodiscard]] bool is_evictable(const Record& record) const;
   void truncate_values(Record& record);
   void truncate_slice(Record& record, std::string_view first_name);
-  void merge_stored_cells(const CellLoad& load, const ScanResult& result);
+  // pairs and next_key are as in a ScanResult of the record's cells.
+  void merge_stored_cells(const CellLoad& load, std::string_view pairs, std::string_view next_key);
+  void merge_neighbors(std::span<Record* const> records, const ScanResult& result);
   void prefetch_dirty_records() const;
   void prepare_overwrite(const Record& record, const Cell& cell);
   void set_store_prefix(std::string_view key);

@@ -143,8 +143,26 @@ TEST_F(KeyDeadlineScenario, AssignsDeadlineToKeyThatCommittedBeforeFailover) {
   drop_heartbeats(wait_for_leader());
   ASSERT_TRUE(execute_request(session, payment).is_ok());
   run_for(50ms);
+  // The record is then clean, so only the expiry scan finds it.
+  for (SimulatedNode* follower : get_followers()) {
+    follower->request_checkpoint();
+  }
+  run_for(100ms);
   replace_leader();
   run_for(10s);
+  EXPECT_EQ(repeat_payment(payment), "2");
+}
+
+TEST_F(KeyDeadlineScenario, AssignsDeadlineAfterFailoverWithoutCheckpoint) {
+  options_.settings.checkpoint_interval = 1h;
+  start_cluster();
+  const Request payment = make_payment(1s);
+  const TestSession session = open_unrecorded_session();
+  drop_heartbeats(wait_for_leader());
+  ASSERT_TRUE(execute_request(session, payment).is_ok());
+  run_for(50ms);
+  replace_leader();
+  run_for(2s);
   EXPECT_EQ(repeat_payment(payment), "2");
 }
 
@@ -193,6 +211,65 @@ TEST_F(KeyDeadlineScenario, LoadsStoredKeyButNoNewOne) {
   const std::uint64_t load_count = count_loads();
   ASSERT_TRUE(execute_request(session, make_payment(1h).set_idempotency_key("new")).is_ok());
   EXPECT_EQ(count_loads(), load_count);
+}
+
+class StoredKeysScenario : public KeyDeadlineScenario {
+ protected:
+  static constexpr int key_count = 40;
+
+  [[nodiscard]] static std::string get_record(int index) {
+    return make_idempotency_record_key(std::to_string(index));
+  }
+
+  // Returns a node whose cache lacks the keys, of which every second one expires in 5 s. Each has
+  // a further field with reply_bytes, as a gateway stores it.
+  SimulatedNode& store_keys(std::size_t reply_bytes) {
+    options_.replica_count = 1;
+    options_.settings.checkpoint_interval = 4s;
+    start_cluster();
+    const TestSession session = open_unrecorded_session();
+    for (int index = 0; index < key_count; ++index) {
+      Request request = Request()
+                            .set_field(get_record(index), "reply", std::string(reply_bytes, 'r'))
+                            .set_idempotency_key(std::to_string(index), index % 2 == 0 ? 15s : 1h);
+      EXPECT_TRUE(execute_request(session, request.permit_reserved_keys()).is_ok());
+    }
+    run_for(10s);
+    SimulatedNode& node = wait_for_leader();
+    node.stop_process(Failure::ProcessCrash);
+    node.start_process();
+    return wait_for_leader();
+  }
+
+  void expect_every_second_key() {
+    const TestSession session = open_unrecorded_session();
+    for (int index = 0; index < key_count; ++index) {
+      EXPECT_EQ(execute_request(session, Request().require_no_record(get_record(index))).is_ok(),
+                index % 2 == 0)
+          << "index=" << index;
+    }
+  }
+};
+
+TEST_F(StoredKeysScenario, ExpireWithoutLoads) {
+  SimulatedNode& node = store_keys(10);
+  run_for(3s);
+  const CacheAccount& account = node.get_node().get_worker().get_cache_account();
+  const std::uint64_t load_count = account.load_count;
+  EXPECT_EQ(node.get_counters().expired_records, 0);
+  run_for(10s);
+
+  EXPECT_EQ(node.get_counters().expired_records, key_count / 2);
+  EXPECT_EQ(account.load_count, load_count);
+  expect_every_second_key();
+}
+
+TEST_F(StoredKeysScenario, ExpireWhollyBeyondEndOfScan) {
+  const SimulatedNode& node = store_keys(10'000);
+  run_for(13s);
+
+  EXPECT_EQ(node.get_counters().expired_records, key_count / 2);
+  expect_every_second_key();
 }
 
 TEST_F(KeyDeadlineScenario, KeepsKeyWithLargestTimeToLive) {

@@ -16,6 +16,10 @@ constexpr std::size_t deadline_scan_bytes = 16 * kibibyte;
 constexpr std::size_t records_per_scan = 16;
 // A player's load waits for at most this many.
 constexpr std::size_t max_load_count = 32;
+// A scan of the idempotency keys that one scan of the index lists costs about this many loads.
+constexpr std::size_t min_neighbor_count = 4;
+// Suffices for those keys if their results are small.
+constexpr std::size_t max_neighbor_bytes = 8 * deadline_scan_bytes;
 // Scans do not pause while one record in this many has expired, which bounds the wasted space.
 constexpr std::size_t max_records_per_expired_record = 8;
 
@@ -47,6 +51,8 @@ std::size_t ExpiryScanner::run_slice(std::size_t max_work) {
       if (work < max_work && !expired_records_.empty()) {
         break;  // X4: their next steps follow a commit.
       }
+    } else if (std::exchange(has_new_keys_, false)) {
+      work += load_idempotency_records();
     } else if (!expired_keys_.empty() || has_due_check()) {
       work += load_next_records();
     } else {
@@ -154,6 +160,7 @@ void ExpiryScanner::collect_expired_keys(const ScanResult& result) {
       expired_keys_.emplace_back(key);
     }
   }
+  has_new_keys_ = !expired_keys_.empty();
   next_scan_key_ = result.next_key;
   Duration pause = environment_.settings.checkpoint_interval / 8;
   if (!next_scan_key_.empty()) {
@@ -167,6 +174,36 @@ void ExpiryScanner::collect_expired_keys(const ScanResult& result) {
                                           Activity::IdleScan, scale_duration(tick).count()));
   }
   pause_scans(pause);
+}
+
+// Keys expire as fast as strong requests arrive, long after their eviction. All of them have a
+// deadline and one prefix, so those of a part of the index are adjacent in the store too.
+std::size_t ExpiryScanner::load_idempotency_records() {
+  CellCache& cache = executor_.get_cache();
+  std::vector<Record*> records;
+  for (const std::string& key : expired_keys_) {
+    if (is_idempotency_record(key)) {
+      if (Record& record = cache.get_record(key); !cache.is_loaded(record, deadline_cell_name)) {
+        records.push_back(&record);
+      }
+    }
+  }
+  if (records.size() >= min_neighbor_count) {
+    COVER_BRANCH("X3_keys_loaded_by_one_scan");
+    is_reading_ = true;
+    // A full cache would evict them before their turn.
+    for (Record* record : records) {
+      neighbor_pins_.pin_record(*record);
+    }
+    cache.load_neighbors(std::move(records), max_neighbor_bytes,
+                         [this, lifetime = std::weak_ptr(lifetime_)] {
+                           if (!lifetime.expired()) {
+                             is_reading_ = false;
+                             environment_.work_scheduler.schedule_slice(shard_);
+                           }
+                         });
+  }
+  return expired_keys_.size() * cell_lookup_work;
 }
 
 // The index lists a deleted or renewed record until the next checkpoint. The cache has those.
@@ -189,6 +226,9 @@ std::size_t ExpiryScanner::load_next_records() {
   }
   environment_.work_scheduler.charge_activity(Activity::Expiry, std::ssize(records));
   load_records(records, {});
+  if (expired_keys_.empty()) {
+    neighbor_pins_.release_records();
+  }
   return work;
 }
 

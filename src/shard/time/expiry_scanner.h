@@ -63,6 +63,7 @@ class ExpiryScanner {
   void continue_damage_search(bool is_readable, std::string scan_key);
   void pause_scans(Duration duration);
   void collect_expired_keys(const ScanResult& result);
+  std::size_t load_idempotency_records();
   std::size_t load_next_records();
   void load_records(const std::vector<Record*>& records, std::vector<CellLoad> loads);
   std::size_t expire_records(std::size_t max_work);
@@ -79,8 +80,10 @@ class ExpiryScanner {
   std::string next_scan_key_;
   std::optional<DamageSearch> damage_search_;
   std::vector<std::string> expired_keys_;  // Of the last scan, as far as they are not loaded.
+  bool has_new_keys_ = false;              // load_idempotency_records has not seen expired_keys_.
   std::vector<Record*> expired_records_;   // Loaded and pinned.
   RecordPins pins_;
+  RecordPins neighbor_pins_;  // Of load_idempotency_records, until expired_keys_ is empty.
   StringMap<std::int64_t> check_times_;  // By key. It includes the checks in progress.
   absl::btree_set<std::pair<std::int64_t, std::string_view>> check_queue_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -13,10 +13,23 @@ namespace {
 // With usual keys, an entry stays below the size at which replicas apply its effects in slices.
 constexpr std::size_t max_assignments_per_entry = 64;
 constexpr std::size_t max_assignment_entries_per_tick = 64;
+constexpr std::size_t max_visited_records_per_tick = 256;
 
 }  // namespace
 
+// The keys that an earlier leader has left are among the newest dirty records. The expiry scan
+// would find them only after the next checkpoint.
+void KeyDeadlineAssigner::queue_inherited_keys() {
+  const std::deque<Record*>& records = executor_.get_cache().get_dirty_records();
+  unvisited_count_ = std::min(unvisited_count_, records.size());
+  for (std::size_t count = std::min(unvisited_count_, max_visited_records_per_tick); count > 0;
+       --count) {
+    executor_.queue_unassigned_key(*records[--unvisited_count_]);
+  }
+}
+
 void KeyDeadlineAssigner::assign_deadlines() {
+  queue_inherited_keys();
   if (executor_.get_unassigned_keys().is_empty() || is_loading_ ||
       !environment_.has_cluster_version(4)) {
     return;

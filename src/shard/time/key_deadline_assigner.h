@@ -16,12 +16,14 @@ class KeyDeadlineAssigner {
   void assign_deadlines();
 
  private:
+  void queue_inherited_keys();
   // Returns false if no further key can be assigned in this tick.
   bool append_assignments(std::int64_t latest_ms);
 
   const ShardEnvironment& environment_;
   Executor& executor_;
   const RequestGate& gate_;
+  std::size_t unvisited_count_ = SIZE_MAX;  // A prefix of the cache's dirty records.
   bool is_loading_ = false;
   RecordPins pins_;  // Of the records that it has loaded, until their assignment.
 };
