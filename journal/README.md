@@ -33,7 +33,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [logged-cuts](protocol/logged-cuts.md): Consistent cuts that any reader of the logs can find
 - [leading-failures](protocol/leading-failures.md): The loser of a contested drop, with a key, in one round trip
 - [fast-deadlines](protocol/fast-deadlines.md): Idempotency keys and causal requests on deadlines in one round trip
-- [key-expiry-at-volume](protocol/key-expiry-at-volume.md): Why expiry at 36,000 keys a second causes refusals, and what did not help
+- [key-expiry-at-volume](protocol/key-expiry-at-volume.md): Expiry at 36,000 keys a second without a load per key, and a run of 20 minutes
 - [old-disks](protocol/old-disks.md): A quorum that tolerates any minority of old disks
 - [recovery-after-power-loss](protocol/recovery-after-power-loss.md): Snapshots, catch-up from the WAL and replay after a power loss
 

@@ -33,14 +33,15 @@ once the periodic heartbeats have confirmed a later time.
 | **The node reads `ExpireAfter` on a key's record that way** | Chosen. The request's bytes are unchanged, and old clients lose their round too: 2 round trips instead of 3, since they skip the witnesses |
 | Count from the leader's unconfirmed time | Unsound: a suspended leader writes a key that has expired, and the purchase applies twice. Mutation `X8_count_from_unconfirmed_time` |
 | Assign without the confirmation | The same, a tick later. Mutation `X8_assign_without_confirmation` |
-| Assign every deadline later, not only those of keys | A failover lengthens locks |
-| Logical time in the log alone | It stands still with the leader, so expiry is late without bound, and catching up expires new keys at once |
+| Assign every deadline later, not only those of keys | A failover lengthens locks. Mutation `X8_defer_every_deadline` |
+| Logical time in the log alone | It stands still with the leader, so expiry is late without bound, and catching up expires new keys at once. Mutation `X7_logical_time_in_log`, in which the leader's own clock stands for it |
 
 A replay must defer the deadline even if the new leader has not heard of version 4 yet, since the
 record's time is `INT64_MAX`. Only a witness that knew the version can have recorded it.
 
 We first meant a new leader to queue the keys of its log's last entries. A replica trims its log in
-memory as it applies it, so there are none. Those keys wait for a repeat or for the expiry scan.
+memory as it applies it, so there are none. Those keys then waited for a checkpoint and the expiry scan, 25 to 35 s. A new leader now finds them among its dirty records,
+256 per tick and newest first. Only a key that a checkpoint wrote within its 200 ms still waits for the scan.
 
 **Backups.** The design converted an unassigned deadline with the time of the cut. That time is not
 confirmed, and is only a lower bound without a clock quorum, so it could shorten a key. A backup now
@@ -139,8 +140,22 @@ write, while the machine also compiled. These are single short runs, with all ch
 An earlier pair on 5 nodes had 1.12 and 1.11 times, but the host stole 2.5 cores from its first run.
 No function of clocks or keys has more than 0.1% of the profile. What remains is that the workload's
 keys have no tag, so a purchase becomes a transaction of two shards, with twice the witness copies, two
-decisions and two discards. Sending a discard with the next request to its node would save about 1% of
-the packets on 5 nodes by our estimate, and nothing where a client sends a node one request a second. Not built.
+decisions and two discards. We estimated that sending a discard with the next request to its node would save 1% of the packets, and overlooked that a packet without a reply
+needs an acknowledgement too. With datagrams at 110,000 operations/s, a delay of up to 500 ms alone lowered the packets from 3.21 to 3.10 per operation, in one run each.
+`Transport::send_within` cannot do it: the client's thread is not woken while a batch waits, so submissions would wait with the discard.
+
+With that, and with [failures in one round trip](leading-failures.md), on an idle VM: dense shape, six cores, datagrams, one disk, 126,000 operations/s, alternating runs of 40 s with one checkpoint.
+
+| Workload | CPU, µs/operation | Packets/operation | Causal p99; strong p99, ms | Conflict-free fast path |
+|---|---|---|---|---|
+| `peak.toml`, while the host stole 1.3 cores | 36.4 | 2.83 | 6.3; 16.6 | 89.2% |
+| `peak_recipes.toml` | 39.8 | 2.97 | 0.95; 4.99 | 97.0% |
+| `peak.toml` | 37.3 | 2.80 | 0.56; 2.98 | 98.9% |
+| `peak_recipes.toml` | 39.6 | 2.97 | 0.85; 4.29 | 97.6% |
+| The same with one node down, at 100,000/s on tmpfs | 37.0 | 2.93 | 0.48; 3.26 | 95.3% |
+
+The recipes cost 1.06 to 1.09 times the CPU time, and 1.05 to 1.06 times the packets. The medians of a purchase, a trade and a claim are 1.60, 1.62 and 1.76 ms, so a keyed trade has no syncs in series.
+The remaining gap in the p99 is in every step, the causal ones too. The loops are 5% busier, and the store's batches cost 2.2 µs per operation instead of 1.4. So the recipes will miss the limits at a lower rate than `peak.toml`.
 
 ## Keys at volume
 

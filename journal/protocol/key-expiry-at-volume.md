@@ -34,10 +34,36 @@ and 3.01, 3.14, 2.31 and 3.04 µs with batches. Cache misses and wake-ups lead t
 |---|---|
 | Many records per entry | No measurable gain: a follower only buffers a small entry, and a run of entries shares its packet and its sync. Removed again by "Delete one expired record per entry again" |
 | Delete an evicted key without a load, if the expiry index is still current | It removed the refusals in its one run, but is unsound as built, and was not merged. It must know the record's cells, but a gateway stores its reply in further fields, which would then stay for ever and escape an erasure |
-| Load the neighbouring keys of a scan with one range read | Not built. A load costs about 22 µs on a store thread, more than the deletion on all five replicas |
+| **Load the expired keys of a scan with one range read** | Chosen. A load costs about 22 µs on a store thread, more than the deletion on all five replicas. The range read fills the cache as a load does, so the deletion sees every cell, and no format changes |
 | Note in the expiry index that a record has only its outcome | Not built. It needs a new stored format, and would make the second option sound |
 
 ## Result
 
-Expiry keeps pace without a refusal while the expiring keys are still cached. Once each needs a load, loops that already run at about 85% of their capacity fall behind, and refused requests in the last 10 s of both runs of 60 s.
-Keys that live for a day are always evicted, so that miss remains. The deployment has 200 times fewer keys per machine.
+Before the range read, expiry kept pace only while the expiring keys were still cached, which those of a day never are.
+The keys of one scan of the index are adjacent in the store, since all have a deadline and one prefix. At least an eighth of them have expired while expiry is busy, which bounds the waste.
+
+| Machine | Program | Lifetime, run | Failed | Expired | Loads | Strong p50; p99, ms |
+|---|---|---|---|---|---|---|
+| Busy, 0.55 cores stolen | Before | 20 s, 60 s | 94,857 | 1.32 million | 22,872 | 20; 2,000 |
+| Busy, 0.16 cores stolen | Range read | 20 s, 60 s | 24,824 | 1.30 million | 158,426 | 5.6; 2,000 |
+| Idle | Range read, whose records stay pinned until their deletion | 30 s, 70 s | 0 | 1.36 million | 264,538 | 3.0; 123 |
+
+Each is one run at 36,000 keys/s on 7 cores with 512 MiB per node. In the first, the keys were still cached, and the loops were overloaded anyway. In the last, 2.5 million keys were created and evicted, and the loops were 94% busy.
+So five loops carry that rate without a refusal, but far outside the latency limits. The source of that run's loads, a tenth of its keys, was not measured.
+
+## Twenty minutes
+
+`key_volume.py` at 12,000 keys/s with a lifetime of 5 minutes: five nodes of 512 MiB and the generator on 6 cores, 40 shards, tmpfs with 250 µs per WAL write. No request failed. Sizes are per node, and each period creates 1.44 million keys.
+
+| Minute | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 | 18 | 20 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Anonymous memory, MiB | 167 | 172 | 190 | 202 | 199 | 203 | 201 | 201 | 202 | 201 |
+| Store, MiB | 171 | 293 | 486 | 496 | 487 | 478 | 473 | 476 | 474 | 472 |
+| Expired, thousands | 0 | 0 | 545 | 1,408 | 1,463 | 1,419 | 1,438 | 1,453 | 1,419 | 1,464 |
+| Loads, thousands | 26 | 59 | 73 | 95 | 76 | 74 | 77 | 74 | 76 | 71 |
+| Median p50 of 100 ms, ms | 4.1 | 7.7 | 7.2 | 8.2 | 8.2 | 5.1 | 6.7 | 3.8 | 3.3 | 3.8 |
+| Median p99 of 100 ms, ms | 10 | 16 | 15 | 18 | 18 | 13 | 14 | 11 | 9 | 10 |
+
+The WAL stayed at 1,133 to 1,153 MiB. The 3.6 million live keys take 138 bytes each, so a day of 36,000 a second takes 430 GB per copy.
+Loads are 5% of the keys, and were 4% before any expired, so nearly all are new keys that a filter did not rule out.
+The latency ends where it began. Other builds and tests shared the cores, with a load average of up to 85 on 32, so neither its level nor its rise in the middle says anything about the store.
