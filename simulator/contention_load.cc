@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "simulator/request_generator.h"
@@ -16,7 +17,7 @@ Duration ContentionReport::get_latency(ErrorCode code, double quantile) const {
 }
 
 std::vector<std::string> ContentionLoad::list_workloads() {
-  return {"pay_one", "pay_two", "add_two", "pay_guilds", "drop", "auction", "trade"};
+  return {"pay_one", "pay_two", "add_two", "pay_guilds", "drop", "auction", "trade", "subset"};
 }
 
 ContentionLoad::ContentionLoad(SimulatedCluster& cluster, ContentionOptions options)
@@ -77,6 +78,14 @@ Request ContentionLoad::make_request(const Player& player) {
     request.set_decider(bank);
   } else if (workload == "trade") {
     request.increment_field(fmt::format("player:{}", draw_rank(options_.player_count)), "coins", 1);
+  } else if (workload == "subset") {
+    std::set<std::uint64_t> indexes;
+    while (indexes.size() < std::min(options_.subset_size, options_.record_count)) {
+      indexes.insert(random_() % options_.record_count);
+    }
+    for (const std::uint64_t index : indexes) {
+      request.increment_field(fmt::format("shared:{}", index), "coins", 1);
+    }
   } else if (workload == "add_two") {
     request.add_to_field(bank, "coins", 1).add_to_field(treasury, "coins", 1);
   } else if (workload == "pay_guilds") {
@@ -88,7 +97,9 @@ Request ContentionLoad::make_request(const Player& player) {
       request.increment_field(treasury, "coins", 1);
     }
   }
-  request.increment_field(player.key, "coins", -1);
+  if (workload != "subset") {
+    request.increment_field(player.key, "coins", -1);
+  }
   return options_.uses_keys ? request.set_idempotency_key(fmt::format("{}:{}", workload, number))
                             : request;
 }

@@ -20,6 +20,9 @@ struct ContentionOptions {
   std::uint32_t warm_up_ms = 3000;
   std::uint32_t duration_ms = 3000;
   bool uses_keys = true;
+  // The workload "subset" changes subset_size of record_count records, and none of its player.
+  std::uint32_t record_count = 8;
+  std::uint32_t subset_size = 2;
 };
 
 struct ContentionReport {

@@ -25,6 +25,8 @@ int main(int argument_count, char** argument_values) try {
   app.add_option("--warm-up-ms", options.warm_up_ms)->check(CLI::Range(0, 600'000));
   app.add_option("--duration-ms", options.duration_ms)->check(CLI::Range(1, 600'000));
   app.add_option("--keys", options.uses_keys, "Whether requests have idempotency keys");
+  app.add_option("--record-count", options.record_count)->check(CLI::Range(1, 1000));
+  app.add_option("--subset-size", options.subset_size)->check(CLI::Range(1, 1000));
   app.add_option("--seed", cluster_options.seed);
   app.add_option("--mutation", mutations, "Break these protocol rules on purpose");
   CLI11_PARSE(app, argument_count, argument_values);

@@ -43,7 +43,7 @@ class LockOrderScenario : public ScenarioTest {
   }
 
   // Returns when each trade holds the lock that the other is about to wait for.
-  std::array<PendingReply, 2> start_deadlock() {
+  std::array<PendingReply, 2> start_deadlock(Duration younger_delay = {}) {
     const std::array filters = {stall_parts(older_, second_shard),
                                 stall_parts(younger_, first_shard)};
     const PendingReply older_reply = submit_request(older_, make_trade());
@@ -52,7 +52,7 @@ class LockOrderScenario : public ScenarioTest {
     run_for(10ms);
     for (const FilterId filter : filters) {
       get_network().remove_filter(filter);
-      run_for(filter == filters[0] ? 0ms : 1ms);
+      run_for(filter == filters[0] ? younger_delay : 1ms);
     }
     return {older_reply, younger_reply};
   }
@@ -154,6 +154,20 @@ TEST_F(LockOrderScenario, WoundEndsDeadlockBeforeLimitOfWait) {
   EXPECT_TRUE(wait_for_reply(older_reply).is_ok());
   EXPECT_TRUE(wait_for_reply(younger_reply).is_ok());
   EXPECT_EQ(*abort_count, 0);
+}
+
+TEST_F(LockOrderScenario, WoundEndsWaitOfPartThatArrivesAfterIt) {
+  start_sessions();
+  const auto wound_count = std::make_shared<int>(0);
+  filter_messages<ClientRequest>(FilterAction::Drop, [=](const Envelope&, const auto& request) {
+    return request.cancel_mode == CancelMode::Wound && ++*wound_count > 1;
+  });
+  const auto [older_reply, younger_reply] = start_deadlock(5ms);
+  run_for(std::chrono::milliseconds(initial_lock_wait_ms) / 2);
+
+  EXPECT_TRUE(older_reply->has_value());
+  EXPECT_TRUE(wait_for_reply(older_reply).is_ok());
+  EXPECT_TRUE(wait_for_reply(younger_reply).is_ok());
 }
 
 TEST_F(LockOrderScenario, YoungerYieldsWithoutWoundAndKeepsItsStartTime) {
@@ -453,6 +467,28 @@ TEST_F(LockOrderScenario, LeadingPrepareReleasesOtherLocksBehindStalledHolder) {
   EXPECT_FALSE(second->has_value());
   get_network().remove_filter(second_filter);
   EXPECT_TRUE(wait_for_reply(trade).is_ok());
+}
+
+// A deadlock that no wound ends would last until the limit of a wait, which these parts lack.
+TEST_F(LockOrderScenario, WoundsEndEveryDeadlockOnRandomPairsOfRecords) {
+  options_.shard_count = 16;
+  start_cluster();
+  rewrite_messages<ClientRequest>([](ClientRequest& request) {
+    return request.is_transaction_part() && request.max_lock_wait_ms != 0 &&
+           std::exchange(request.max_lock_wait_ms, max_leader_wait_ms) != max_leader_wait_ms;
+  });
+
+  const ContentionReport report = ContentionLoad(*cluster_, {.workload = "subset",
+                                                             .player_count = 24,
+                                                             .client_count = 1,
+                                                             .round_trip_us = 100,
+                                                             .sync_us = 50,
+                                                             .warm_up_ms = 100,
+                                                             .duration_ms = 1000,
+                                                             .uses_keys = false})
+                                      .measure_workload();
+
+  EXPECT_LT(report.get_latency(ErrorCode::Ok, 1), 100ms);
 }
 
 TEST_F(LockOrderScenario, CompletesOnePaymentIntoTwoRecordsPerTwoRoundTrips) {

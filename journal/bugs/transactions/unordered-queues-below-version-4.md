@@ -10,5 +10,5 @@ Found by a model-labelled tester of the lock order.
 
 **Test.** `QueuesForSeveralRecordsWithoutDeadlockBelowClusterVersion4`.
 
-**Not changed.** At version 4, the prepares that go at once also cost on loopback, where a round trip is nearly free. With 24 threads on a busy machine, one run of 3 s each, 0.4.0 against 0.3.3 completed
-2,073 against 3,411 transactions on 4 of 8 records, 1,926 against 2,750 on 6 of 30, 5,628 against 8,420 on 2 of 8, and 4,847 against 3,867 on 3 of 3. None failed. The cause was not measured.
+**At version 4,** it was slower too. With 24 threads on a busy machine, one run of 3 s each, 0.4.0 against 0.3.3 completed
+2,073 against 3,411 transactions on 4 of 8 records, 1,926 against 2,750 on 6 of 30, 5,628 against 8,420 on 2 of 8, and 4,847 against 3,867 on 3 of 3. None failed. The cause was [deadlocks that no wound ended](missed-wounds.md).

@@ -98,10 +98,17 @@ WaiterId LockManager::find_preceding_waiter(const ClientRequest& prepare, Operat
 
 bool LockManager::must_yield(const ClientRequest& request, const Waiter* waiter,
                              const Blocker& blocker) const {
+  const WaiterState* const state = find_state(waiter);
+  if (state != nullptr && state->is_outranked) {
+    return true;
+  }
   if (!request.is_transaction_part() || !may_be_older(blocker, request.start_time_us)) {
     return false;
   }
-  const WaiterState* const state = find_state(waiter);
+  if (state == nullptr && has_early_wound(request.id)) {
+    COVER_BRANCH("T7_wound_precedes_part");
+    return true;
+  }
   // One wait decides a contested claim. A second shows a hot record, which parallel prepares would
   // keep locked: the conflict makes the client choose it as the decider.
   if (!request.waits_for_lock) {
@@ -129,7 +136,8 @@ bool LockManager::add_lock_wait(const Waiter& waiter, const ClientRequest& reque
   WaiterState& state = item->second;
   if (is_first_wait) {
     state = {rank, request.is_transaction_part() ? request.id : RequestId(),
-             request.kind == RequestKind::Prepare, request.start_time_us != 0};
+             request.kind == RequestKind::Prepare, request.start_time_us != 0,
+             has_early_wound(request.id)};
     if (state.part_id.sequence != 0) {
       waiters_by_part_[request.id] = waiter.id;
     }
@@ -160,6 +168,13 @@ bool LockManager::add_lock_wait(const Waiter& waiter, const ClientRequest& reque
     state.deadline = environment_.clock.get_time() + std::chrono::milliseconds(limit_ms);
   }
   wound_holder(state);
+  // The holder is younger, but the predecessor gets the lock next, and no further wound follows.
+  if (has_predecessor && state.is_wounded) {
+    COVER_BRANCH("T7_wounded_part_outranked");
+    state.is_outranked = true;
+    dequeue_prepare(state);
+    resume_waiter(state);
+  }
   return is_next;
 }
 
@@ -270,12 +285,18 @@ bool LockManager::has_lock_waiter(const TransactionId& transaction) const {
 
 // Clients without start times avoid deadlocks among themselves, by the order of the shards.
 void LockManager::wound_holder(const WaiterState& state) {
-  const Holder* const holder = find_holder(*state.blocker);
+  // A request on one shard wounds nobody, so the part behind it wounds the holder of its lock.
+  Blocker blocker = *state.blocker;
+  if (const auto* const id = std::get_if<WaiterId>(&blocker);
+      id != nullptr && states_.contains(*id)) {
+    blocker = states_.at(*id).blocker.value_or(blocker);
+  }
+  const Holder* const holder = find_holder(blocker);
   if (holder == nullptr || holder->is_wounded || state.part_id.sequence == 0) {
     return;
   }
   if (state.has_start_time ? state.rank.first < holder->start_time_us : holder->has_start_time) {
-    const TransactionId transaction = std::get<TransactionId>(*state.blocker);
+    const TransactionId transaction = std::get<TransactionId>(blocker);
     holders_.at(transaction).is_wounded = true;
     ask_deciding_parts(transaction, CancelMode::Wound);
   }
@@ -308,6 +329,9 @@ void LockManager::ask_deciding_parts(const TransactionId& transaction, CancelMod
 WaiterId LockManager::handle_inquiry(const ClientRequest& inquiry) {
   const auto part = waiters_by_part_.find(inquiry.id);
   if (part == waiters_by_part_.end()) {
+    if (inquiry.cancel_mode == CancelMode::Wound) {
+      early_wounds_.front().insert(inquiry.id);
+    }
     return 0;
   }
   if (WaiterState& state = states_.at(part->second);
@@ -358,6 +382,7 @@ void LockManager::release_lease(LeaseId id) {
 void LockManager::run_timers() {
   const Instant now = environment_.clock.get_time();
   deferrals_.run_timers();
+  early_wounds_.back() = std::exchange(early_wounds_.front(), {});
   if (!leases_.is_empty()) {
     leases_.remove_expired_leases(now);
   }
@@ -378,7 +403,7 @@ void LockManager::run_timers() {
       revoke_precedence(id);
       dequeue_prepare(state);
     } else {
-      wound_holder(state);  // A wound can arrive before the wait that it should end.
+      wound_holder(state);  // The part that it should end can arrive after several ticks.
     }
   }
 }

@@ -13,6 +13,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -98,8 +99,9 @@ class LockManager {
     bool is_prepare = false;
     bool has_start_time = false;  // Otherwise its rank has the time of its first wait.
     bool is_wounded = false;
-    std::optional<Blocker> blocker;           // Set until it is resumed.
-    std::optional<Instant> deadline;          // Of its waits for older transactions.
+    bool is_outranked = false;        // It was wounded while its queue had an older prepare.
+    std::optional<Blocker> blocker;   // Set until it is resumed.
+    std::optional<Instant> deadline;  // Of its waits for older transactions.
     std::optional<std::uint64_t> queue_hash;  // Its key in prepare_queues_.
   };
 
@@ -127,6 +129,9 @@ class LockManager {
   [[nodiscard]] bool may_be_older(const Blocker& blocker, std::int64_t start_time_us) const;
   // True if the part of state must vote no instead of waiting for blocker, because of a wound.
   [[nodiscard]] bool yields_to_wound(const WaiterState& state, const Blocker& blocker) const;
+  [[nodiscard]] bool has_early_wound(const RequestId& id) const {
+    return early_wounds_.front().contains(id) || early_wounds_.back().contains(id);
+  }
   [[nodiscard]] const Holder* find_holder(const Blocker& blocker) const;
   [[nodiscard]] Footprint make_footprint(Operations operations) const;
   // Returns true if a prepare with a lower rank is in the same queue.
@@ -145,6 +150,8 @@ class LockManager {
   WaitQueues& queues_;
   std::map<WaiterId, WaiterState> states_;  // Of the waiters that have met a lock or a waiter.
   absl::btree_map<RequestId, WaiterId> waiters_by_part_;
+  // The parts that were wounded before their first wait, in this tick and in the previous one.
+  std::array<absl::btree_set<RequestId>, 2> early_wounds_;
   absl::btree_set<std::pair<Blocker, WaiterId>> blocked_waiters_;
   // The prepares that wait for one cell, by its hash. A decision resumes only the first.
   absl::btree_set<std::pair<std::uint64_t, Rank>> prepare_queues_;
