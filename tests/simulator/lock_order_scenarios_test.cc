@@ -469,8 +469,12 @@ TEST_F(LockOrderScenario, LeadingPrepareReleasesOtherLocksBehindStalledHolder) {
   EXPECT_TRUE(wait_for_reply(trade).is_ok());
 }
 
+// The parameter is the number of records that a transaction changes, out of 8.
+class RandomRecordsScenario : public ScenarioTest,
+                              public testing::WithParamInterface<std::uint32_t> {};
+
 // A deadlock that no wound ends would last until the limit of a wait, which these parts lack.
-TEST_F(LockOrderScenario, WoundsEndEveryDeadlockOnRandomPairsOfRecords) {
+TEST_P(RandomRecordsScenario, WoundsEndEveryDeadlock) {
   options_.shard_count = 16;
   start_cluster();
   rewrite_messages<ClientRequest>([](ClientRequest& request) {
@@ -485,11 +489,14 @@ TEST_F(LockOrderScenario, WoundsEndEveryDeadlockOnRandomPairsOfRecords) {
                                                              .sync_us = 50,
                                                              .warm_up_ms = 100,
                                                              .duration_ms = 1000,
-                                                             .uses_keys = false})
+                                                             .uses_keys = false,
+                                                             .subset_size = GetParam()})
                                       .measure_workload();
 
   EXPECT_LT(report.get_latency(ErrorCode::Ok, 1), 100ms);
 }
+
+INSTANTIATE_TEST_SUITE_P(EachSize, RandomRecordsScenario, testing::Values(2, 3, 4));
 
 TEST_F(LockOrderScenario, CompletesOnePaymentIntoTwoRecordsPerTwoRoundTrips) {
   options_.shard_count = 8;

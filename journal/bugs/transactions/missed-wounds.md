@@ -25,4 +25,4 @@ Found by timing transactions on random sets of hot records against release 0.3.3
 **Wrong guess.** We first blamed T12's early notice, after which a transaction locks out of the shards' order. With fix 1, giving it only behind a holder that shares another shard reached 7,291/s on 2 of 8, but `trade` fell to 2,892/s and `pay_guilds` to 532/s.
 Giving it also in a queue of 16 restored those two, but 2 of 8 with 100 players fell from 6,023/s to 4,993/s. Both only made cycles rarer, and neither was merged. Removing the limit of the waits showed the real cause: the p99 became 787 ms, which is T4's timeout.
 
-**Tests.** `WoundEndsWaitOfPartThatArrivesAfterIt` and `WoundsEndEveryDeadlockOnRandomPairsOfRecords` of `LockOrderScenario`.
+**Tests.** `LockOrderScenario.WoundEndsWaitOfPartThatArrivesAfterIt`, and `RandomRecordsScenario` for the other two.
