@@ -25,6 +25,15 @@ TEST_F(BatchingTest, IntervalIsAThirdOfTheRoundTripUpToBatchInterval) {
   }
 }
 
+TEST_F(BatchingTest, IndependentRequestsWaitForTheShortIntervalOnAFastNetwork) {
+  submit_request(make_read(Causal, 0), 2);
+  take_request(RequestKind::CausalRead);
+  submit_request(make_read(Causal, 0), 3);
+  take_request(RequestKind::CausalRead);
+  core->record_submission(/*is_independent=*/true);
+  EXPECT_EQ(measure_round_trip(30us).batch_timing.interval, 125us);
+}
+
 TEST_F(BatchingTest, NoMessageOfASequentialCallerWaitsForABatch) {
   const Connection& leader = measure_round_trip(3ms);
   submit_request(make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(0)));
