@@ -13,9 +13,8 @@ REPRODUCTION_JOBS ?= $(shell echo $$(( $(JOBS) < 30 ? ($(JOBS) + 4) / 5 : 6 )))
 programs: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target programs
 
-# Replaces the program `tandemkv` by one that takes 12% less user time. It is not the default, since
-# it compiles twice more and runs a local cluster. Use it for production
-# (journal/network/request-path.md).
+# Replaces the program `tandemkv` by the profile-guided one of the packages and the benchmarks. It
+# compiles twice more and runs a local cluster (journal/network/request-path.md).
 optimized: programs
 	JOBS=$(JOBS) scripts/build-optimized $(BUILD_DIRECTORY)/optimized $(BUILD_DIRECTORY)/bin
 
@@ -52,7 +51,7 @@ clients: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target tandemkv_c
 	python3 -B clients/build_packages.py --library $(BUILD_DIRECTORY)/lib/libtandemkv.so
 
-package: programs
+package: optimized
 	scripts/install-packages package
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
 
