@@ -94,3 +94,47 @@ The machines, shards, sessions and clients of the first table, but with TLS and 
 - **The last machines were slow, and had no more work.** Ten servers and six generators lost over 30% to their hosts at the full rate, and the three busiest servers about 60%. There were 625 changes of leader. 72% of all failures were `overloaded`, and the longest outage of a shard for one thread was 28 s.
 - Every shard had a p99 above 1 s, and the generators' own delay had a p99 of 1.8 s. So starved generators probably caused most failures; the report does not count them by generator. **The next run must,** and must move load off such generators.
 - Unexplained: 2,000 certificate handshakes per node, although clients have tickets. The script's polling commands are one source.
+
+## The dense shape on one machine, near saturation
+
+An idle VM of 32 vCPUs ran two clusters at once, each on 6 cores and tmpfs: `reference_run.py --quick --duration 10 --profile`. Three rounds alternated the builds. The two disturb each other, so the figures are probably too high: one cluster of B on another VM took 25.5 to 29.5 µs at 150,000/s.
+A is `8f515a58`, B has [fewer and cheaper packets](../network/packet-count.md) (`c38b743f`, before its rebase), and C is B by [`make optimized`](../network/request-path.md#the-build). The causes are means of samples, which miss about 1 µs of the loop.
+
+| µs per operation | `peak.toml`, 175,000/s: A | B | C | `peak_recipes.toml`, 150,000/s: A | B | C |
+|---|---|---|---|---|---|---|
+| UDP: own send path | 5.6 | 5.0 | 4.9 | 6.1 | 5.3 | 5.4 |
+| UDP: the client's receive path and wake-up, on loopback | 3.9 | 3.7 | 3.6 | 4.4 | 4.2 | 4.1 |
+| UDP: receiving | 1.9 | 2.0 | 2.1 | 2.1 | 2.0 | 2.2 |
+| TCP between nodes | 1.6 | 1.7 | 1.7 | 1.8 | 2.1 | 2.1 |
+| epoll | 0.5 | 0.6 | 0.8 | 0.3 | 0.5 | 0.7 |
+| User code | 11.8 | 12.1 | 10.2 | 15.7 | 15.9 | 13.9 |
+| **The loops**, range | 26.7 to 26.9 | 26.3 to 26.7 | 24.9 to 25.5 | 31.5 to 31.9 | 31.3 to 31.5 | 29.9 to 30.4 |
+| **All threads**, range | 30.8 to 31.1 | 30.3 to 30.7 | 28.9 to 29.6 | 36.4 to 36.6 | 36.2 to 36.4 | 34.9 to 35.4 |
+| Datagrams that the nodes send; all packets | 1.44; 2.93 | 1.35; 2.77 | | 1.59; 3.25 | 1.43; 2.96 | |
+| Median causal p99 of 100 ms, in ms | 1.5; 1.2; 2.3 | 1.0; 1.4; 1.3 | 0.8; 0.9; 1.2 | 3.3; 1.8; 1.9 | 1.4; 1.8; 1.8 | 1.0; 1.3; 1.5 |
+
+Every run missed the limits over its whole duration. The loops were 87 to 96% busy, and spend saved time on smaller batches, so the totals understate each gain. `poll_duration = 0` changed nothing at these rates.
+
+The user code of `peak.toml`, from one profile with frame pointers at 150,000/s on a shared machine:
+
+| Cause | µs per operation, of 10.9 |
+|---|---|
+| Leaders execute; witnesses record | 2.2; 0.5 |
+| Prefetches for those requests | 0.9 |
+| Streams, connections and their prefetches; decoding and validation | 1.9; 0.5 |
+| Four followers receive; they apply | 0.3; 1.1 |
+| Leaders flush and commit | 0.8 |
+| Checkpoints, on the loop | 0.6 |
+| Timers, clocks, system call wrappers and the rest | 2.1 |
+
+### The distance to the roofline
+
+An echo server takes 5.8 to 6.4 µs per exchange, and the protocol needs about 1.3 of them per operation: **8 µs, against C's 29 and a target of 25.** The nodes' sockets cost 6.6 µs per exchange on the machine of that echo server, so only the number of packets is left to gain there.
+
+| Design | Would remove, estimated µs per operation | Why it is not built |
+|---|---|---|
+| AF_XDP or DPDK for clients' datagrams | Most of the 10.6 of UDP | It needs privileges and a queue of the device, and cannot be measured on loopback. **It is the only one that reaches 25 by itself** |
+| A relay per group of game servers, which batches their requests | The same, on the nodes | Its own cores would have to be counted, and it adds a hop |
+| Followers that keep only the log until a checkpoint | Up to 1.1; half of that for two of four | Their witnesses need the client tables and locks, and an election would first have to apply the log. Three of four already defer the cells |
+| Two followers that get fewer batches | About 0.4 of TCP | A slow disk among the other two would delay commits, and witnesses would hold records longer |
+| No witnesses on a fast network | About 2, by their 0.2 exchanges and their code | A strong write would take two round trips and two syncs' waits, and its p99 is the nearer limit |

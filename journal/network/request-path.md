@@ -83,6 +83,17 @@ in a failover, or followers outside the majority that get fewer batches, which h
 A profile of the dense shape with link-time optimization gave **0.88 of the user time and 0.96 of the loop time**, more than the 5% of [the first trial](lean-leader.md): a request that
 runs alone presumably finds the instruction cache cold. `make optimized` builds that with a lighter training, and had 0.88 and 0.98 after the changes above. A committed profile was rejected, since GCC's names a compiler version and the exact control flow of each function.
 
+It is now the program of the packages. Three alternating rounds of `--quick` runs on an idle VM gave these µs of the loops' user time per operation, with `peak.toml` at 175,000/s beside `peak_recipes.toml` at 150,000/s:
+
+| Build of `c38b743f`, before its rebase | `peak.toml` | `peak_recipes.toml` |
+|---|---|---|
+| `-O2` | 12.2; 12.2; 12.0 | 15.9; 16.1; 15.8 |
+| With link-time optimization alone | 12.0; 11.6; 11.6 | 15.7; 15.6; 15.5 |
+| **With a profile too (chosen)** | 10.2; 10.2; 10.3 | 13.8; 13.8; 14.0 |
+
+It adds three minutes on 32 cores, and 40 core-minutes, so `make` and CI do not build it. The script instead runs audited traffic on the result, and 230 process tests of the gateway, erasure, history and certificates passed on it once.
+The training has no gateway, TLS or snapshot. Their own functions are compiled as usual, and were not timed.
+
 ## Long iterations
 
 In a trace of the dense shape at 70,000/s, iterations above 400 µs that followed a short one took 7% of the time. Nearly all their extra samples were in the kernel's timers for the

@@ -126,7 +126,10 @@ TEST_F(SecureDatagramTest, OnlyTheFirstConnectionOfAClientUsesTcpAndAllHaveItsRi
 }
 
 TEST_F(SecureDatagramTest, ConnectionsStopWaitingWhenTheFirstReplyComesWithoutTicket) {
-  client_.emplace(loop_, load_role(Role::Peer)).enable_datagrams();  // A peer gets no ticket.
+  const Security security = load_role(Role::Client);
+  // Without X25519 the node issues no ticket.
+  SSL_CTX_set1_groups_list(security.credentials->get_context()->get_handle(), "P-384");
+  client_.emplace(loop_, security).enable_datagrams();
   for (int count = 0; count < 3; ++count) {
     send_payload(*client_, client_->open_client_connection(address_, NodeId{1}, client_handler_),
                  "request");
