@@ -15,6 +15,9 @@ namespace tandemkv::simulator {
 
 using namespace std::chrono_literals;
 
+constexpr double split_probability = 0.7;
+constexpr std::size_t max_split_count = 4;
+
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Duration mean_interval)
     : cluster_(cluster),
       workload_(workload),
@@ -55,9 +58,16 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload, Dura
   }
   const auto branch_names = get_branch_names();
   for (int count = random_.draw_item({0, 2, 8}); count > 0; --count) {
-    const char* const name = branch_names[random_.draw_index(branch_names.size())];
-    const InstrumentationPoint& point = get_instrumentation_point(name);
-    triggers_.push_back({name, &point, point.execution_count, random_.draw_item({1, 2, 3})});
+    add_trigger(branch_names[random_.draw_index(branch_names.size())]);
+  }
+  if (cluster.has_admin_service() && random_.draw_boolean(split_probability)) {
+    std::vector<const char*> split_names;
+    absl::c_copy_if(branch_names, std::back_inserter(split_names),
+                    [](std::string_view name) { return name.starts_with("SP"); });
+    for (int count = random_.draw_item({0, 1, 3}); count > 0; --count) {
+      add_trigger(random_.draw_item(split_names));
+    }
+    schedule_split();
   }
   if (random_.draw_boolean(0.5)) {
     cluster_.start_vouching();
@@ -97,6 +107,11 @@ void FaultInjector::schedule_action(Duration delay, Action action) {
   });
 }
 
+void FaultInjector::add_trigger(const char* branch_name) {
+  const InstrumentationPoint& point = get_instrumentation_point(branch_name);
+  triggers_.push_back({branch_name, &point, point.execution_count, random_.draw_item({1, 2, 3})});
+}
+
 void FaultInjector::check_triggers(SimulatedNode& node) {
   for (Trigger& trigger : triggers_) {
     const std::uint64_t count = trigger.point->execution_count;
@@ -128,7 +143,7 @@ Failure FaultInjector::draw_failure() {
 }
 
 SimulatedNode& FaultInjector::draw_node() {
-  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  const auto shard = cluster_.draw_data_shard();
   SimulatedNode* const leader = random_.draw_boolean(0.5) ? cluster_.find_leader(shard) : nullptr;
   return leader != nullptr ? *leader
                            : cluster_.get_nodes()[random_.draw_index(cluster_.get_nodes().size())];
@@ -156,7 +171,7 @@ void FaultInjector::crash_many_nodes() {
 
 // A bare majority commits, and all but one of it return on copies from before that.
 void FaultInjector::reboot_on_old_disks() {
-  const auto shard = random_.draw_index(cluster_.get_config().shard_count);
+  const auto shard = to_integer(cluster_.draw_data_shard());
   std::vector<NodeId> replicas = cluster_.get_map().placement[shard];
   random_.shuffle_items(replicas);
   const Duration commit_duration = 3 * cluster_.get_config().settings.failure_timeout;
@@ -193,7 +208,7 @@ void FaultInjector::start_on_wrong_files() {
 
 // The leader acknowledges causal writes and fast strong writes that few or no followers log.
 void FaultInjector::fail_leader_with_backlog() {
-  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  const auto shard = cluster_.draw_data_shard();
   SimulatedNode* const leader = cluster_.find_leader(shard);
   if (leader == nullptr) {
     return;
@@ -326,7 +341,7 @@ void FaultInjector::impair_node() {
 // checksum, since a leader answers from the values of its pending entries.
 void FaultInjector::change_unapplied_entry() {
   SimulatedNode& node = draw_node();
-  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  const auto shard = cluster_.draw_data_shard();
   const Replica* const replica = node.find_replica(shard);
   if (replica == nullptr) {
     return;
@@ -375,8 +390,7 @@ void FaultInjector::fill_disk() {
 
 void FaultInjector::damage_store_block() {
   SimulatedNode& node = draw_node();
-  const auto shard =
-      static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count + 1));
+  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_map().placement.size()));
   if (const Replica* replica = node.find_replica(shard);
       replica != nullptr && !replica->get_raft_state().is_inactive() && reserve_state_loss(node)) {
     damage_replica(cluster_, node, shard);
@@ -389,7 +403,7 @@ void FaultInjector::damage_store_block() {
 // D7: only witnesses hold the last writes, and no running replica can read all of their records.
 // The read errors end by themselves, so no state is lost.
 void FaultInjector::fail_over_to_unreadable_replicas() {
-  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  const auto shard = cluster_.draw_data_shard();
   SimulatedNode* const leader = cluster_.find_leader(shard);
   if (leader == nullptr) {
     return;
@@ -423,7 +437,7 @@ void FaultInjector::submit_map_change() {
   MapChange change{
       random_.draw_item({AddNode, DrainNode, DrainNode, UndrainNode, PreferLeader, Rebalance})};
   change.node = draw_node().get_id();
-  change.shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count + 1));
+  change.shard = static_cast<ShardId>(random_.draw_index(cluster_.get_map().placement.size()));
   if (change.kind == AddNode || (change.kind == DrainNode && random_.draw_boolean(0.7))) {
     change.new_node = make_map_node(random_.draw_item(cluster_.get_config().nodes));
   }
@@ -431,6 +445,28 @@ void FaultInjector::submit_map_change() {
   if (random_.draw_boolean(0.5)) {
     cancel_move(/*awaits_promotion=*/random_.draw_boolean(0.7), /*attempt_count=*/300);
   }
+}
+
+// The leader of the shard makes the change in most cases, since a poll can take as long as the run.
+void FaultInjector::schedule_split() {
+  schedule_action(random_.draw_duration(1ms, 2 * mean_interval_), [this] {
+    const ClusterMap& map = cluster_.get_map();
+    const ShardId shard = map.split.is_set() ? map.split.shard : cluster_.draw_data_shard();
+    SimulatedNode* const leader = random_.draw_boolean(0.8) ? cluster_.find_leader(shard) : nullptr;
+    SimulatedNode& node = leader != nullptr ? *leader : draw_node();
+    if (map.split.is_set() && random_.draw_boolean(0.15)) {
+      node.submit_map_change(
+          {.kind = MapChangeKind::CancelSplit, .first_hash = map.split.first_hash});
+    } else if (!map.split.is_set() && map.split_hashes.size() < max_split_count) {
+      const HashRange range = map.make_shard_table().get_range(shard);
+      const auto first_hash =
+          static_cast<KeyHash>(range.first + range.get_size() / 100 * random_.draw_integer(20, 80));
+      node.submit_map_change(
+          {.kind = MapChangeKind::SplitShard, .shard = shard, .first_hash = first_hash});
+      schedule_action(random_.draw_duration(95ms, 130ms), [this] { workload_.start_burst(); });
+    }
+    schedule_split();
+  });
 }
 
 // The shard may have reached any step of the move, or have completed it.
@@ -462,7 +498,7 @@ void FaultInjector::cancel_move(bool awaits_promotion, int attempt_count) {
 
 // Replaces one replica or changes the preferred leader. Each node learns of it at another time.
 void FaultInjector::change_placement() {
-  const auto shard = static_cast<ShardId>(random_.draw_index(cluster_.get_config().shard_count));
+  const auto shard = cluster_.draw_data_shard();
   std::vector<NodeId> placement = cluster_.get_map().placement[to_integer(shard)];
   random_.shuffle_items(placement);
   for (const SimulatedNode& node : cluster_.get_nodes()) {

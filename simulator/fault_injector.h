@@ -37,6 +37,7 @@ class FaultInjector {
 
   void schedule_next_fault();
   void schedule_action(Duration delay, Action action);
+  void add_trigger(const char* branch_name);
   void check_triggers(SimulatedNode& node);
   Duration draw_fault_duration();
   Failure draw_failure();
@@ -63,6 +64,7 @@ class FaultInjector {
   void change_unapplied_entry();
   void crash_client();
   void submit_map_change();
+  void schedule_split();
   void cancel_move(bool awaits_promotion, int attempt_count);
   void change_placement();
   void await_finished_moves();

@@ -12,12 +12,21 @@ const std::string& get_prefix(const SimulatedNode& node, ShardId shard) {
   return node.get_state(shard).get_cache().get_generation_prefix();
 }
 
+// The present generation may be shared, and that of a snapshot being received is not.
+std::vector<std::string> list_live_prefixes(const Replica& replica) {
+  std::vector<std::string> prefixes;
+  for (const std::uint32_t generation : replica.list_live_generations()) {
+    prefixes.push_back(get_generation_prefix(replica.get_shard(), generation));
+  }
+  prefixes.front() = replica.get_state().get_cache().get_generation_prefix();
+  return prefixes;
+}
+
 }  // namespace
 
 void damage_replica(SimulatedCluster& cluster, SimulatedNode& node, ShardId shard) {
   Random& random = cluster.get_random();
-  const std::string prefix = get_generation_prefix(
-      shard, random.draw_item(node.find_replica(shard)->list_live_generations()));
+  const std::string prefix = random.draw_item(list_live_prefixes(*node.find_replica(shard)));
   std::vector<std::string> keys = node.get_storage().list_keys(prefix);
   keys.push_back(prefix + cell_section);
   if (random.draw_boolean(0.2)) {
@@ -48,16 +57,15 @@ void damage_cells_temporarily(SimulatedCluster& cluster, SimulatedNode& node, Sh
 bool has_damaged_cells(SimulatedNode& node) {
   return absl::c_any_of(node.get_node().get_replicas(), [&](const Replica* replica) {
     return replica->get_integrity().has_damage() ||
-           absl::c_any_of(replica->list_live_generations(), [&](std::uint32_t generation) {
-             return node.get_storage().has_damaged_key(
-                 get_generation_prefix(replica->get_shard(), generation));
+           absl::c_any_of(list_live_prefixes(*replica), [&](const std::string& prefix) {
+             return node.get_storage().has_damaged_key(prefix);
            });
   });
 }
 
 void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
   Random& random = cluster.get_random();
-  const auto shard = static_cast<ShardId>(random.draw_index(cluster.get_config().shard_count));
+  const auto shard = cluster.draw_data_shard();
   std::vector<NodeId> placement = cluster.get_map().placement[to_integer(shard)];
   random.shuffle_items(placement);
   SimulatedNode& node = cluster.get_node(placement.front());
@@ -71,9 +79,10 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
     cluster.run_for(cluster.get_config().settings.tick_interval);
   }
   std::vector<std::string> keys = storage.list_keys(get_prefix(node, shard) + cell_section);
+  const HashRange hashes = cluster.get_map().make_shard_table().get_range(shard);
   // A later entry may delete a result record, or a record with a deadline, before any scrub.
   std::erase_if(keys, [&](const std::string& key) {
-    return key.find(result_record_prefix) != std::string::npos ||
+    return key.find(result_record_prefix) != std::string::npos || !has_stored_hash(hashes, key) ||
            !storage.list_keys(key.substr(0, get_record_prefix_size(key)).append(deadline_cell_name))
                 .empty();
   });

@@ -13,8 +13,9 @@ std::string ReplicaInvariants::check_node(const Node& node) {
     if (progress.boot_id != node.get_boot_id() || commit_index < progress.commit_index) {
       progress = {.boot_id = node.get_boot_id()};
     }
-    std::string violation;
-    if (replica->get_leader() != nullptr && progress.leader_term != replica->get_term()) {
+    std::string violation = check_splits(replica->get_state().get_committed().get_split());
+    if (violation.empty() && replica->get_leader() != nullptr &&
+        progress.leader_term != replica->get_term()) {
       progress.leader_term = replica->get_term();
       violation = check_leader(shards_[replica->get_shard()], *replica);
     }
@@ -71,7 +72,37 @@ std::string ReplicaInvariants::check_entry(ShardHistory& history, const Replica&
     return fmt::format("index={} and index={} have the same request id",
                        history.request_indexes[entry.id], index);
   }
+  return check_ownership(history, entry, index);
+}
+
+// A sole replica may have trimmed a split entry before its node is observed.
+std::string ReplicaInvariants::check_splits(const SplitState& split) {
+  const auto [new_hash, old_hash] = std::ranges::mismatch(split.split_hashes, split_hashes_);
+  if (new_hash != split.split_hashes.end() && old_hash != split_hashes_.end()) {
+    return fmt::format("it has split_hashes={}, but the committed splits are {}",
+                       fmt::join(split.split_hashes, ","), fmt::join(split_hashes_, ","));
+  }
+  split_hashes_.insert(split_hashes_.end(), new_hash, split.split_hashes.end());
   return {};
+}
+
+std::string ReplicaInvariants::check_ownership(ShardHistory& history, const Entry& entry,
+                                               LogIndex index) {
+  if (entry.kind == EntryKind::Split) {
+    history.moved_ranges[index] = decode_trusted<SplitDetail>(entry.detail).child_range;
+  }
+  std::string violation;
+  for (const auto& [split_index, range] : history.moved_ranges) {
+    const bool is_later = split_index < index;
+    visit_effects(entry.effects, [&, moved_range = range](const Effect& effect, bool) {
+      if (is_later && !effect.key.starts_with(result_record_prefix) &&
+          moved_range.has_hash(get_key_hash(effect.key))) {
+        violation =
+            fmt::format("index={} changes the moved key {}", index, quote_bytes(effect.key));
+      }
+    });
+  }
+  return violation;
 }
 
 }  // namespace tandemkv::simulator

@@ -14,7 +14,8 @@ namespace tandemkv::simulator {
 
 // Checks the replicas' internal state, which reveals a violation before any client can see it:
 // each term has one leader, committed entries agree, a leader holds every entry that an earlier
-// term committed, and no request id has two committed entries.
+// term committed, and no request id has two committed entries. Splits form one sequence, and no
+// entry changes a key that another shard owns.
 class ReplicaInvariants {
  public:
   // Call after each iteration of node's loop. Returns a description of a violation, or "".
@@ -23,6 +24,8 @@ class ReplicaInvariants {
   // The highest that any replica has reached.
   LogIndex get_commit_index(ShardId shard) { return shards_[shard].entries.size(); }
   [[nodiscard]] const CutChecker& get_cuts() const { return cuts_; }
+  // Of the split entries that have committed.
+  [[nodiscard]] const std::vector<KeyHash>& get_split_hashes() const { return split_hashes_; }
 
  private:
   struct CommittedEntry {
@@ -34,6 +37,7 @@ class ReplicaInvariants {
     std::set<Term> leader_terms;
     std::vector<CommittedEntry> entries;  // From index 1.
     std::map<RequestId, LogIndex> request_indexes;
+    std::map<LogIndex, HashRange> moved_ranges;  // By the index of their split entries.
   };
   struct Progress {
     BootId boot_id = BootId::None;
@@ -43,8 +47,11 @@ class ReplicaInvariants {
 
   static std::string check_leader(ShardHistory& history, const Replica& replica);
   std::string check_entry(ShardHistory& history, const Replica& replica, LogIndex index);
+  std::string check_splits(const SplitState& split);
+  static std::string check_ownership(ShardHistory& history, const Entry& entry, LogIndex index);
 
   std::map<ShardId, ShardHistory> shards_;
+  std::vector<KeyHash> split_hashes_;
   std::map<std::pair<NodeId, ShardId>, Progress> progress_;
   CutChecker cuts_;
 };

@@ -204,7 +204,8 @@ SimulatedNode* SimulatedCluster::find_leader(ShardId shard) {
 }
 
 bool SimulatedCluster::is_verified_everywhere(const SimulatedNode& node) {
-  for (ShardId shard{}; shard <= config_.get_metadata_shard(); shard = get_successor(shard)) {
+  const std::size_t id_count = config_.shard_count + 1 + invariants_.get_split_hashes().size();
+  for (ShardId shard{}; to_integer(shard) < id_count; shard = get_successor(shard)) {
     const Replica* const replica = node.find_replica(shard);
     if (replica != nullptr && replica->get_raft_state().get_durable_trust() == Trust::Verified) {
       continue;
@@ -313,7 +314,7 @@ void SimulatedCluster::end_faults() {
 
 void SimulatedCluster::check_convergence(Duration timeout) {
   const Instant deadline = scheduler_.get_time() + timeout;
-  for (ShardId shard{}; shard <= config_.get_metadata_shard() && !has_violation();) {
+  for (ShardId shard{}; to_integer(shard) < map_.placement.size() && !has_violation();) {
     std::string divergence = find_divergence(shard);
     divergence = divergence.empty() ? compare_state_hashes(shard) : divergence;
     if (divergence.empty()) {
@@ -333,6 +334,9 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
   }
   if (has_admin_service_ && !map_.moves.empty()) {
     return fmt::format("the move of shard {} is not complete", map_.moves.front().shard);
+  }
+  if (map_.split.is_set()) {
+    return fmt::format("the split of shard {} has not ended", map_.split.shard);
   }
   const RaftState& leader_state = leader->get_raft_state(shard);
   const ControlState& committed = leader->get_state(shard).get_committed();
@@ -360,6 +364,10 @@ std::string SimulatedCluster::find_divergence(ShardId shard) {
       return fmt::format(
           "idle node {} has pending_bytes={}, or a waiting request or a snapshot sender",
           node.get_id(), pending_bytes);
+    }
+    if (node.get_node().has_cluster() && !has_foreign_disk(node) &&
+        !node.get_node().get_shard_table().has_shard(shard)) {
+      return fmt::format("the table of node {} lacks it", node.get_id());
     }
     const bool is_placed = absl::c_linear_search(map_.placement[to_integer(shard)], node.get_id());
     if (is_placed != leader_state.get_committed_view().has_voter(node.get_id())) {
@@ -484,7 +492,12 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
       }
     }
     if (!has_foreign_disk(node)) {
+      const std::size_t split_count = invariants_.get_split_hashes().size();
       report_violation(invariants_.check_node(node.get_node()));
+      if (split_count < invariants_.get_split_hashes().size()) {
+        inherit_loss_counts(split_count);
+      }
+      report_violation(find_unintended_split());
     } else if (config_.replica_count > 1 &&
                node.get_node().get_cluster_map().cluster_id != ClusterId::Legacy &&
                absl::c_any_of(node.get_node().get_replicas(), [](const Replica* replica) {
@@ -511,13 +524,39 @@ std::string SimulatedCluster::find_unlisted_voter(const SimulatedNode& node) {
     }
     for (const Member& member : state.get_committed_view().members) {
       if (member.is_voter && !map_.is_move_source(shard, member.node) &&
-          !absl::c_linear_search(map_.placement[to_integer(shard)], member.node)) {
+          !absl::c_linear_search(map_.get_placement(shard, node.get_node().get_shard_table()),
+                                 member.node)) {
         return fmt::format("map version={} omits node {}, which is a voter of shard={}",
                            map_.version, member.node, shard);
       }
     }
   }
   return {};
+}
+
+// A disk that was current in the parent at the split lacks nothing of the child.
+void SimulatedCluster::inherit_loss_counts(std::size_t old_split_count) {
+  ShardTable table(config_.shard_count);
+  for (const KeyHash hash : invariants_.get_split_hashes()) {
+    const ShardId child = table.add_split(hash).value();
+    for (const SimulatedNode& node : nodes_) {
+      if (table.get_split_number(child) > old_split_count) {
+        verified_loss_counts_[{node.get_id(), child}] =
+            verified_loss_counts_[{node.get_id(), table.get_parent(child)}];
+      }
+    }
+  }
+}
+
+// SP1. Without an admin service, a scenario appends its splits itself.
+std::string SimulatedCluster::find_unintended_split() const {
+  const std::vector<KeyHash>& hashes = invariants_.get_split_hashes();
+  const bool is_intended = hashes.size() == map_.split_hashes.size() + 1 && map_.split.is_set() &&
+                           map_.split.first_hash == hashes.back();
+  return !has_admin_service_ || is_intended || hashes == map_.split_hashes
+             ? ""
+             : fmt::format("map version={} has split_hashes={}, but the committed splits are {}",
+                           map_.version, fmt::join(map_.split_hashes, ","), fmt::join(hashes, ","));
 }
 
 // Each start ends an interval, since replicas that run at different times can form a quorum.

@@ -80,6 +80,10 @@ class SimulatedCluster {
   }
   // The latest version.
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  // Returns one of that map.
+  ShardId draw_data_shard() {
+    return get_random().draw_item(map_.make_shard_table().list_data_shards());
+  }
   // Creates the next version of the cluster map. The caller passes it to the nodes.
   void set_placement(ShardId shard, std::vector<NodeId> placement);
   // Gives the running nodes a map with current_cluster_version. The others learn it from these.
@@ -117,8 +121,10 @@ class SimulatedCluster {
   void configure_cluster_id();
   void vouch_for_current_disks(SimulatedNode& node);
   void observe_node(SimulatedNode& node);
-  // Returns a violation, or "".
+  // These two return a violation, or "".
   std::string find_unlisted_voter(const SimulatedNode& node);
+  [[nodiscard]] std::string find_unintended_split() const;
+  void inherit_loss_counts(std::size_t old_split_count);
   void record_majority_loss();
   // Returns what keeps the shard from being converged, or "".
   std::string find_divergence(ShardId shard);

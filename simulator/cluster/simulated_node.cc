@@ -129,8 +129,9 @@ void SimulatedNode::send_initial_map(const ClusterMap& map) {
 
 void SimulatedNode::submit_map_change(const MapChange& change) {
   if (is_running()) {
-    scheduler_.write_trace("fault: {} changes the map: kind={} node={}", get_name(), change.kind,
-                           change.node);
+    scheduler_.write_trace("fault: {} changes the map: {} node={} shard={} first_hash={}",
+                           get_name(), get_map_change_name(change.kind), change.node, change.shard,
+                           change.first_hash);
     process_.post_event([this, change] {
       admin_service_->get_map_store().change_map({change}, 3, [](const Status& /*status*/) {});
     });

@@ -17,6 +17,7 @@
 #include "wire/subscriptions.h"
 #include "worker/cache_warmer.h"
 #include "worker/scrub_messages.h"
+#include "worker/shard_splitter.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -198,6 +199,8 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<WarmRequest>("WarmRequest", body);
     case MessageType::WarmReply:
       return FieldPrinter::describe_message<WarmReply>("WarmReply", body);
+    case MessageType::SplitRound:
+      return FieldPrinter::describe_message<SplitRound>("SplitRound", body);
     case MessageType::MissingEntries:
       return FieldPrinter::describe_message<MissingEntries>("MissingEntries", body);
     case MessageType::ChangeNotice:

@@ -35,8 +35,9 @@ Result<ClusterStatus> require_settled_cluster(AdminClient& admin) {
                         shard.problem);
     }
   }
-  if (status->cluster_version < 4 || !status->moves.empty()) {
-    return Status{ErrorCode::Unavailable, "an upgrade or a move of replicas is unfinished"};
+  if (status->cluster_version < 4 || !status->moves.empty() || !status->splits.empty()) {
+    return Status{ErrorCode::Unavailable,
+                  "an upgrade, a split or a move of replicas is unfinished"};
   }
   return status;
 }
@@ -47,9 +48,9 @@ class ClusterPurge {
       : admin_(admin), status_(std::move(status)) {}
 
   Status run_steps() {
-    std::vector<LogIndex> indexes;
+    std::vector<LogIndex> indexes(status_.map.placement.size());
     for (const ShardStatus& shard : status_.shards) {
-      indexes.push_back(shard.commit_index);
+      indexes[to_integer(shard.shard)] = shard.commit_index;
     }
     Status status = clear_shards(indexes);
     if (status.is_ok()) {
@@ -72,7 +73,7 @@ class ClusterPurge {
     const bool has_moved =
         status.is_ok() && !std::ranges::equal(status->shards, status_.shards, {},
                                               &ShardStatus::voters, &ShardStatus::voters);
-    return has_moved ? Status{ErrorCode::Conflict, "replicas have moved during the purge"}
+    return has_moved ? Status{ErrorCode::Conflict, "replicas have moved or split during the purge"}
                      : status.get_status();
   }
 
@@ -119,7 +120,7 @@ class ClusterPurge {
         cleared_indexes.merge(reply.at("cleared_indexes").get<std::map<ShardId, LogIndex>>());
       }
       arguments["time_ms"] = time_ms;
-      if (cleared_indexes.size() == indexes.size()) {
+      if (cleared_indexes.size() == status_.shards.size()) {
         for (const auto& [shard, index] : cleared_indexes) {
           indexes.at(to_integer(shard)) = index;
         }
@@ -127,7 +128,7 @@ class ClusterPurge {
       }
       Status status = pause_polling(
           fmt::format("Waiting for {} shards to remove expired records and stored results",
-                      indexes.size() - cleared_indexes.size()));
+                      status_.shards.size() - cleared_indexes.size()));
       if (!status.is_ok()) {
         return status;
       }

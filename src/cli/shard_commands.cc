@@ -170,9 +170,9 @@ Status run_rebuild(AdminClient& admin, const ShardOptions& options, const Cluste
 
 Status run_compare(AdminClient& admin, const ShardOptions& options, const ClusterStatus& status) {
   ClusterSnapshot snapshot(admin);
-  if (Status error = snapshot.mark_shards(
-          options.shards.empty() ? ShardTable(admin.get_config().shard_count).list_data_shards()
-                                 : options.shards);
+  if (Status error = snapshot.mark_shards(options.shards.empty()
+                                              ? status.map.make_shard_table().list_data_shards()
+                                              : options.shards);
       !error.is_ok()) {
     return error;
   }
@@ -216,11 +216,11 @@ void add_shard_commands(CLI::App& program) {
                                auto run_command) -> CLI::App& {
     return add_admin_command(family, name, description, [=](AdminClient& admin, const auto&) {
       const ShardId shard = options->shards.empty() ? options->shard : options->shards.front();
-      if (shard > admin.get_config().get_metadata_shard()) {
-        return make_error(ErrorCode::InvalidArgument, "shard={} exceeds the last shard, {}", shard,
-                          admin.get_config().get_metadata_shard());
-      }
       const Result<ClusterStatus> status = fetch_cluster_status(admin);
+      if (status.is_ok() && to_integer(shard) > status->shards.size()) {
+        return make_error(ErrorCode::InvalidArgument, "shard={} exceeds the last shard, {}", shard,
+                          status->shards.size());
+      }
       return status.is_ok() ? run_command(admin, *options, *status) : status.get_status();
     });
   };

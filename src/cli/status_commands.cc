@@ -84,7 +84,8 @@ void print_top(const TopSample& previous, const TopSample& current) {
   }
   RankedRows shards;
   for (const ShardStatus& shard : current.status.shards) {
-    const LogIndex before = previous.status.get_shard(shard.shard).commit_index;
+    const bool is_new = to_integer(shard.shard) >= previous.status.map.placement.size();
+    const LogIndex before = is_new ? 0 : previous.status.get_shard(shard.shard).commit_index;
     const double rate = before == 0 ? 0 : get_rate(before, shard.commit_index);
     shards.emplace_back(rate, fmt::format("{:>5} {:>11.0f} {:>6} {:>8} {:>12} {:>8}", shard.shard,
                                           rate, shard.leader, shard.pending_entry_count,

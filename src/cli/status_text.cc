@@ -178,6 +178,23 @@ Lines list_moves(const ClusterStatus& status) {
   return lines;
 }
 
+Lines list_splits(const ClusterStatus& status) {
+  Lines lines;
+  for (const SplitStatus& split : status.splits) {
+    lines.push_back(fmt::format("shard {} at hash {}: {}", split.shard, split.first_hash,
+                                split.is_cancelled      ? "being cancelled"
+                                : split.problem.empty() ? "in progress"
+                                                        : split.problem));
+  }
+  for (const ShardStatus& shard : status.shards) {
+    if (!shard.split_advice.empty()) {
+      lines.push_back(fmt::format("shard {0}: {1}; run `tandemkv shard split {0}`", shard.shard,
+                                  shard.split_advice));
+    }
+  }
+  return lines;
+}
+
 }  // namespace
 
 std::string format_status(const ClusterStatus& status) {
@@ -214,6 +231,7 @@ std::string format_status(const ClusterStatus& status) {
   append_section(text, "Degraded shards", list_shard_problems(status, true));
   append_section(text, "Lagging shards", lagging_shards);
   append_section(text, "Repair and rebalancing", list_moves(status));
+  append_section(text, "Splits", list_splits(status));
   append_section(text, "Disk space", group_nodes(status, &NodeStatus::disk_problem));
   append_section(text, "Certificates", group_nodes(status, &NodeStatus::certificate_warning));
   append_section(text, "Hot keys", hot_keys);

@@ -22,9 +22,32 @@ const ReplicaMove* ClusterMap::find_move(ShardId shard) const {
 }
 
 bool ClusterMap::has_shards_of(const ShardTable& shards) const {
-  return placement.size() > split_hashes.size() &&
-         get_metadata_shard() == shards.get_metadata_shard() &&
-         std::ranges::mismatch(split_hashes, shards.get_split_hashes()).in1 == split_hashes.end();
+  if (placement.size() <= split_hashes.size() ||
+      get_metadata_shard() != shards.get_metadata_shard() ||
+      (split.is_set() && to_integer(split.shard) >= placement.size())) {
+    return false;
+  }
+  const auto [new_hash, other_hash] =
+      std::ranges::mismatch(split_hashes, shards.get_split_hashes());
+  return new_hash == split_hashes.end() ||
+         (other_hash == shards.get_split_hashes().end() &&
+          std::all_of(new_hash, split_hashes.end(), [table = shards](KeyHash hash) mutable {
+            return table.add_split(hash).has_value();
+          }));
+}
+
+ShardTable ClusterMap::make_shard_table() const {
+  ShardTable table(to_integer(get_metadata_shard()));
+  for (const KeyHash hash : split_hashes) {
+    table.add_split(hash);
+  }
+  return table;
+}
+
+void ClusterMap::complete_split() {
+  placement.push_back(placement[to_integer(split.shard)]);
+  split_hashes.push_back(split.first_hash);
+  split = {};
 }
 
 const std::vector<NodeId>& ClusterMap::get_placement(ShardId shard,
@@ -49,6 +72,11 @@ void ClusterMap::record_move_change(ShardId shard) {
 bool ClusterMap::is_move_source(ShardId shard, NodeId node) const {
   return std::ranges::any_of(
       moves, [&](const ReplicaMove& move) { return move.shard == shard && move.source == node; });
+}
+
+bool ClusterMap::has_evacuated_member(ShardId shard) const {
+  return std::ranges::any_of(placement[to_integer(shard)],
+                             [&](NodeId node) { return find_evacuation(node) != nullptr; });
 }
 
 std::vector<NodeId> ClusterMap::list_outdated_nodes() const {

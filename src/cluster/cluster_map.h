@@ -50,6 +50,20 @@ struct ReplicaMove {
   static void visit_fields(auto& self, auto& visit) { visit(self.shard, self.source, self.target); }
 };
 
+// SP1: a split whose outcome the shard's leader has not yet reported.
+struct SplitIntent {
+  std::uint64_t version = 0;  // Of the map that added it, or 0 if there is no intent.
+  ShardId shard{};
+  KeyHash first_hash = 0;  // Of the child.
+  bool is_cancelled = false;
+
+  [[nodiscard]] bool is_set() const { return version != 0; }
+  bool operator==(const SplitIntent&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.version, self.shard, self.first_hash, self.is_cancelled);
+  }
+};
+
 // Indexed by shard, the metadata shard included. The first node of each is the preferred leader.
 using Placement = std::vector<std::vector<NodeId>>;
 
@@ -84,11 +98,17 @@ struct ClusterMap {
   std::vector<std::uint64_t> move_versions;
   // As in ShardTable. The children are the last items of placement.
   std::vector<KeyHash> split_hashes;
+  SplitIntent split;
 
+  [[nodiscard]] bool has_splits() const { return !split_hashes.empty() || split.is_set(); }
+  // Precondition: has_shards_of holds for some table.
+  [[nodiscard]] ShardTable make_shard_table() const;
+  // Replaces split by its child, which starts on the nodes of its parent.
+  void complete_split();
   [[nodiscard]] ShardId get_metadata_shard() const {
     return ShardId{static_cast<std::uint32_t>(placement.size() - split_hashes.size() - 1)};
   }
-  // The map may lack the last splits of shards, since a node learns them from its replicas first.
+  // Either may lack the last splits of the other, since a node also learns them from its replicas.
   [[nodiscard]] bool has_shards_of(const ShardTable& shards) const;
   // A child that the map lacks is where its parent is.
   [[nodiscard]] const std::vector<NodeId>& get_placement(ShardId shard,
@@ -105,6 +125,11 @@ struct ClusterMap {
   void record_move_change(ShardId shard);
 
   [[nodiscard]] bool is_move_source(ShardId shard, NodeId node) const;
+  [[nodiscard]] bool has_evacuated_member(ShardId shard) const;
+  // No replica of shard is moving, or has to move.
+  [[nodiscard]] bool is_stationary(ShardId shard) const {
+    return find_move(shard) == nullptr && !has_evacuated_member(shard);
+  }
   // The nodes that keep cluster_version below current_cluster_version.
   [[nodiscard]] std::vector<NodeId> list_outdated_nodes() const;
   // I6: the shards that do so, since release 0.3.3 may not have finished their conversion.
@@ -123,7 +148,7 @@ struct ClusterMap {
     visit.visit_added(self.unconverted_shards);
     visit.visit_added(self.cluster_version, self.upgraded_nodes, self.searched_shards);
     visit.visit_added(self.move_versions);
-    visit.visit_added_if(!self.split_hashes.empty(), self.split_hashes);
+    visit.visit_added_if(self.has_splits(), self.split_hashes, self.split);
   }
 };
 

@@ -8,6 +8,7 @@
 #include "cluster/move_planner.h"
 #include "cluster/preferred_leaders.h"
 #include "common/check.h"
+#include "common/config_keys.h"
 #include "common/keys.h"
 #include "common/name_normalization.h"
 
@@ -133,6 +134,40 @@ void record_conversion(ClusterMap& map, ShardId shard) {
   }
 }
 
+Status add_split_intent(ClusterMap& map, ShardId shard, KeyHash first_hash) {
+  constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
+  if (std::ranges::count(map.split_hashes, first_hash) > 0 ||
+      (map.split.is_set() && map.split.first_hash == first_hash && !map.split.is_cancelled)) {
+    return {};
+  }
+  const ShardTable table = map.make_shard_table();
+  if (map.cluster_version < 4 || !map.unconverted_shards.empty()) {
+    return make_error(invalid, "a split needs a complete upgrade; see `tandemkv status`");
+  }
+  if (!table.has_data_shard(shard)) {
+    return make_error(invalid, "shard={} is no data shard", shard);
+  }
+  if (const HashRange range = table.get_range(shard);
+      !range.has_hash(first_hash) || first_hash - range.first < min_shard_hash_count ||
+      range.last - first_hash < min_shard_hash_count - 1) {
+    return make_error(invalid,
+                      "shard {} has the hashes {} to {}, and a split at {} would not leave {} of "
+                      "them on each side",
+                      shard, range.first, range.last, first_hash, min_shard_hash_count);
+  }
+  if (table.get_data_shard_count() >= max_shard_count) {
+    return make_error(invalid, "the cluster has the maximum of {} shards", max_shard_count);
+  }
+  if (map.split.is_set()) {
+    return make_error(invalid, "the split of shard {} has not ended", map.split.shard);
+  }
+  if (!map.is_stationary(shard)) {
+    return make_error(invalid, "a replica of shard {} is moving, or waits to move", shard);
+  }
+  map.split = {map.version + 1, shard, first_hash};
+  return {};
+}
+
 Status edit_map(ClusterMap& map, const MapChange& change) {
   const Evacuation* evacuation = map.find_evacuation(change.node);
   switch (change.kind) {
@@ -197,6 +232,21 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
     case MapChangeKind::ReportVersion:
       record_version_report(map, change.node);
       break;
+    case MapChangeKind::SplitShard:
+      return add_split_intent(map, change.shard, change.first_hash);
+    case MapChangeKind::CancelSplit:
+      map.split.is_cancelled |= map.split.is_set() && map.split.first_hash == change.first_hash;
+      break;
+    case MapChangeKind::ReportSplit:
+      if (map.split.is_set() && map.split.version == change.map_version) {
+        map.complete_split();
+      }
+      break;
+    case MapChangeKind::ReportNoSplit:
+      if (map.split.is_cancelled && map.split.version == change.map_version) {
+        map.split = {};
+      }
+      break;
     case MapChangeKind::CompleteMove:
       if (change.map_version >= map.get_move_version(change.shard) &&
           map.find_move(change.shard) != nullptr &&
@@ -248,6 +298,14 @@ const char* get_map_change_name(MapChangeKind kind) {
       return "report_version";
     case MapChangeKind::BalanceFirstLeaders:
       return "balance_first_leaders";
+    case MapChangeKind::SplitShard:
+      return "split_shard";
+    case MapChangeKind::CancelSplit:
+      return "cancel_split";
+    case MapChangeKind::ReportSplit:
+      return "report_split";
+    case MapChangeKind::ReportNoSplit:
+      return "report_no_split";
   }
   return "";
 }
@@ -280,8 +338,11 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
       cancel_move(map, move);
     }
   }
+  // SP1: the split would wait for that member, and the member's move for the split.
+  map.split.is_cancelled |= map.split.is_set() && map.has_evacuated_member(map.split.shard);
   start_moves(map, settings.max_moves_per_node);
-  if (!previous_map.moves.empty() && map.moves.empty()) {
+  if ((!previous_map.moves.empty() || map.split_hashes != previous_map.split_hashes) &&
+      map.moves.empty()) {
     balance_leaders(map);
   }
   return {};

@@ -16,6 +16,8 @@ enum class MapChangeKind : std::uint8_t {
   PreferLeader,    // Makes node the preferred leader of shard.
   Rebalance,       // Restores even preferred leaders, and tries full nodes again.
   ChangeSettings,  // Applies assignments to the stored settings.
+  SplitShard,      // SP1: adds the intent to give the hashes from first_hash on to a child.
+  CancelSplit,     // Marks that intent, unless its split is complete.
   // Reports from nodes.
   ReportLost,           // node has been silent for repair_delay.
   ReportReturned,       // node is running.
@@ -27,6 +29,8 @@ enum class MapChangeKind : std::uint8_t {
   ReportConverted,      // I6: the idempotency keys of shard have the present format.
   ReportVersion,        // J1: the program of node has current_cluster_version.
   BalanceFirstLeaders,  // Spreads the leaders of the initial map over the zones.
+  ReportSplit,          // SP1: the child of the intent with map_version has had a leader.
+  ReportNoSplit,        // That intent is cancelled, and its split can no longer happen.
 };
 
 // True for the reports that cannot fail, and need no arguments but node, shard, members and
@@ -49,7 +53,11 @@ struct MapChange {
   std::vector<std::string> assignments;
   // Of CompleteMove, which is ignored if a later map has changed the shard's moves (V13).
   std::uint64_t map_version = 0;
+  KeyHash first_hash = 0;
 };
+
+// Tools find a key of each shard by trial, which takes about 2^32 hashes divided by its size.
+inline constexpr KeyHash min_shard_hash_count = 1 << 16;
 
 // Applies changes and starts the moves that the limits allow; does not advance map.version. Every
 // change is idempotent. After an error, which is always InvalidArgument, map must be discarded.

@@ -283,6 +283,10 @@ class MoveSlots {
     for (const ReplicaMove& move : list_last_moves(map)) {
       add_move(move);
     }
+    // SP1: the child starts on the nodes that its parent has in the map.
+    if (map.split.is_set()) {
+      is_shard_taken_[to_integer(map.split.shard)] = true;
+    }
   }
 
   [[nodiscard]] bool is_sender_busy(std::size_t shard) {

@@ -13,6 +13,7 @@ struct HashRange {
   KeyHash last = UINT32_MAX;
 
   [[nodiscard]] bool is_full() const { return first == 0 && last == UINT32_MAX; }
+  [[nodiscard]] std::uint64_t get_size() const { return std::uint64_t{last} - first + 1; }
   [[nodiscard]] bool has_range(const HashRange& other) const {
     return first <= other.first && other.last <= last;
   }

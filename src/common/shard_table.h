@@ -55,7 +55,11 @@ class ShardTable {
   [[nodiscard]] std::optional<ShardId> find_next_shard(ShardId shard) const;
   // Returns the shard from which shard was split. Precondition: it is a child.
   [[nodiscard]] ShardId get_parent(ShardId shard) const {
-    return parents_.at(to_integer(shard) - founding_count_ - 1);
+    return parents_.at(get_split_number(shard) - 1);
+  }
+  // Counts the splits up to the one that created shard. The precondition is the same.
+  [[nodiscard]] std::size_t get_split_number(ShardId shard) const {
+    return to_integer(shard) - founding_count_;
   }
   [[nodiscard]] ShardId get_child(std::uint32_t split_number) const {
     return ShardId{founding_count_ + split_number};

@@ -39,6 +39,17 @@ LogIndex Log::get_last_index_of(Term term) const {
   return std::next(start) == term_starts_.end() ? last_index_ : std::next(start)->index - 1;
 }
 
+LogIndex Log::find_common_index(const std::vector<Position>& term_starts,
+                                LogIndex max_index) const {
+  for (auto start = term_starts.rbegin(); start != term_starts.rend(); ++start) {
+    if (start->index <= max_index && has_position(*start)) {
+      return std::min(max_index, get_last_index_of(start->term));
+    }
+    max_index = std::min(max_index, start->index - 1);
+  }
+  return 0;
+}
+
 std::vector<Position> Log::get_term_starts(LogIndex index) const {
   std::vector<Position> starts = term_starts_;
   std::erase_if(starts, [&](Position start) { return start.index > index; });

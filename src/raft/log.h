@@ -44,6 +44,10 @@ class Log {
   // Return 0 if the log has no entry of term.
   [[nodiscard]] LogIndex get_first_index_of(Term term) const;
   [[nodiscard]] LogIndex get_last_index_of(Term term) const;
+  // Returns the last index up to max_index that this log shares with the one that has term_starts.
+  // Precondition: that one reaches max_index.
+  [[nodiscard]] LogIndex find_common_index(const std::vector<Position>& term_starts,
+                                           LogIndex max_index) const;
   // The first position of every term, up to index.
   [[nodiscard]] std::vector<Position> get_term_starts(LogIndex index) const;
 

@@ -19,6 +19,14 @@ void Raft::set_initial_trust(Trust trust) {
   election_.schedule_first_campaign();
 }
 
+// As after a transfer, no pre-vote is needed: no leader precedes the next term.
+void Raft::start_child(bool is_parent_leader) {
+  election_.stop_campaign();
+  if (is_parent_leader && election_.is_eligible()) {
+    election_.start_election();
+  }
+}
+
 // The store may have kept entries whose term the WAL has lost, even without a sign of damage. The
 // replica would otherwise follow a leader of an earlier term.
 void Raft::finish_recovery() {

@@ -43,7 +43,7 @@ class Raft {
   // Call once the store and the WAL have been read.
   void finish_recovery();
   // SP7: call once a split has given a new replica its first state.
-  void start_child() { election_.schedule_first_campaign(); }
+  void start_child(bool is_parent_leader);
   // V3: call after a recovery that has found the disk corrupt.
   void exclude_damaged_disk();
   // V4: call after a recovery that has found the WAL intact, but older than the marker.

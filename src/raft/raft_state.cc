@@ -18,7 +18,6 @@ RaftState::RaftState(const RaftEnvironment& environment, ShardId shard,
       log_(node_log_bytes),
       placement_(initial_voters),
       leader_loss_time_(environment.clock.get_time()) {
-  CHECK_INVARIANT(!initial_voters.empty(), "shard={} has no initial voter", shard);
   for (const NodeId node : initial_voters) {
     initial_view_.members.push_back({.node = node});
   }

@@ -69,6 +69,7 @@ Result<Storage> open_storage(const ClusterConfig& config, const ServerOptions& o
   auto store = open_table_store({.directory = options.data_directory / "store",
                                  .can_quarantine_corrupt_store = config.replica_count > 1,
                                  .last_shard = config.get_metadata_shard(),
+                                 .count_split_shards = count_stored_splits,
                                  .index_cache_bytes = plan.index_cache_bytes,
                                  .max_loaded_bytes = plan.max_loaded_bytes,
                                  .disk_space = file_systems.store.get(),

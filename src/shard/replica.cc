@@ -220,9 +220,10 @@ void Replica::handle_message(NodeId sender, const Append& message) {
 }
 
 bool Replica::admit_snapshot(const SnapshotChunk& chunk) {
-  const SnapshotFit fit = environment_.admission.admit_snapshot(
-      chunk, environment_.store.count_group_bytes(state_.get_cache().get_generation_prefix()));
-  if (fit == SnapshotFit::FitsWithoutOldCells && chunk.may_discard_cells) {
+  const SnapshotFit fit =
+      environment_.admission.admit_snapshot(chunk, state_.estimate_stored_bytes());
+  if (fit == SnapshotFit::FitsWithoutOldCells && chunk.may_discard_cells &&
+      !state_.has_unstored_children()) {
     COVER_BRANCH("W4_cells_discarded");
     spdlog::warn(
         "node {} deletes its old copy of shard {}, since a snapshot does not fit beside it",
@@ -230,6 +231,18 @@ bool Replica::admit_snapshot(const SnapshotChunk& chunk) {
     integrity_.record_discarded_cells(state_.discard_cells());
   }
   return fit == SnapshotFit::Fits;
+}
+
+// SP6. The snapshot lacks the cells of the shard's children. If it replaced a log with the split,
+// fewer than the majority that has committed that entry would have them.
+bool Replica::prepare_installation(const ShardMetadata& metadata) {
+  const SplitState split = ControlState::decode_state(metadata.control_state).get_split();
+  if (RaftState& raft = raft_.get_state(); split.index > state_.get_applied_index()) {
+    raft.commit_entries(raft.get_log().find_common_index(metadata.term_starts, split.index));
+    apply_entries();
+  }
+  return !state_.has_unstored_children() &&
+         environment_.split_listener.prepare_snapshot(get_shard(), split.split_hashes);
 }
 
 void Replica::end_snapshot_reception() {
@@ -257,6 +270,9 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
   if (!snapshot_receiver_ || snapshot_receiver_->get_transfer_id() != message.transfer_id) {
     environment_.peers.send_message(
         sender, SnapshotReply{message.shard, message.term, message.transfer_id, 0, lacks_space});
+  } else if (!message.metadata.empty() &&
+             !prepare_installation(decode_trusted<ShardMetadata>(message.metadata))) {
+    COVER_BRANCH("SP6_snapshot_postponed");  // The sender repeats the chunk.
   } else if (snapshot_receiver_->handle_chunk(message)) {
     if (get_raft_state().is_frozen() && message.confirmed_index != 0) {
       integrity_.inherit_confirmation(message.confirmed_index);
@@ -413,12 +429,6 @@ void Replica::check_confirmation() {
 
 void Replica::run_timers() {
   check_confirmation();
-  // A checkpoint creates the children, and stores the splits that a snapshot has brought (SP5).
-  if (state_.has_unstored_children() || state_.get_committed().get_split().split_hashes.size() >
-                                            environment_.shards.get_split_hashes().size())
-      [[unlikely]] {
-    environment_.checkpoint_signals.request_checkpoint();
-  }
   if (leader_) {
     // A new voter would be a copy of one version, and a removal may erase another (D4).
     raft_.get_leader()->freeze_voters(get_hash_mismatch().is_set());

@@ -16,7 +16,7 @@ namespace tandemkv {
 // events to the other parts. Deterministic and not thread-safe.
 class Replica {
  public:
-  // node_log_bytes counts the log's memory.
+  // A child of a split has no initial_voters. node_log_bytes counts the log's memory.
   Replica(const ShardEnvironment& environment, ShardId shard,
           const std::vector<NodeId>& initial_voters, std::size_t& node_log_bytes);
 
@@ -38,6 +38,8 @@ class Replica {
   // Called by the SnapshotPacer.
   void resume_snapshots();
   void run_timers();
+  // A follower otherwise applies in batches. May end the leadership, if an entry is bad.
+  void apply_entries();
   // Call once per tick. True for a follower with a leader whose commit index has risen since the
   // previous call.
   bool take_follower_progress() {
@@ -93,8 +95,6 @@ class Replica {
   void announce_leader_change();
   void start_leading();
   [[nodiscard]] bool has_full_batch() const;
-  // May end the leadership, if an entry is bad.
-  void apply_entries();
   // L4: a follower has refused the entry at index.
   void verify_own_entry(LogIndex index);
   // Precondition: the entry at index is bad, and the committed ones before it are applied.
@@ -104,6 +104,8 @@ class Replica {
   void erase_state();
   // W4: returns false if the snapshot does not fit yet. May discard the cells, so that it will.
   bool admit_snapshot(const SnapshotChunk& chunk);
+  // Returns false if the snapshot with metadata cannot be installed yet.
+  bool prepare_installation(const ShardMetadata& metadata);
   void end_snapshot_reception();
   SlowReason record_request(const ClientRequest& request, Operations operations);
   void handle_witness_request(ConnectionId connection, const ClientRequest& request,

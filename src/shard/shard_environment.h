@@ -57,6 +57,7 @@ struct ShardEnvironment : RaftEnvironment {
   ScratchBuffers& scratch;
   const ShardTable& shards;
   SharedGenerations& shared_generations;
+  SplitListener& split_listener;
 };
 
 }  // namespace tandemkv

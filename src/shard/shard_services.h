@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/config.h"
+#include "common/hash_range.h"
 #include "raft/peer_channel.h"
 
 namespace tandemkv {
@@ -71,6 +72,15 @@ class MarkerListener {
   virtual ~MarkerListener() = default;
   // The replica of shard has applied a marker entry and nothing after it.
   virtual void handle_marker(ShardId shard, std::string_view label) = 0;
+};
+
+class SplitListener {
+ public:
+  virtual ~SplitListener() = default;
+  // The replica of shard has applied a split entry, possibly in a recovery.
+  virtual void handle_split(ShardId shard) = 0;
+  // SP6: returns true once a snapshot with split_hashes may replace the state of shard.
+  virtual bool prepare_snapshot(ShardId shard, const std::vector<KeyHash>& split_hashes) = 0;
 };
 
 }  // namespace tandemkv

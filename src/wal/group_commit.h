@@ -44,6 +44,12 @@ class GroupCommit {
     encode_fields(queue, connection, is_awaited);
     append_frame(queue, message);
   }
+  // Something other than a message waits for all records so far. Returns the last batch with any.
+  BatchNumber hasten_write() {
+    const bool needs_write = !wal_.get_open_buffer().is_empty();
+    has_waiter_ |= needs_write;
+    return wal_.get_open_batch() - (needs_write ? 0 : 1);
+  }
   // A request of source waits for the next write. The parts of one transaction count once.
   void record_waiter(ConnectionId source) {
     if (const std::pair waiter(clock_.get_time(), source);

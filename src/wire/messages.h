@@ -64,6 +64,7 @@ enum class MessageType : std::uint8_t {
   WarmRequest = 50,
   WarmReply = 51,
   MissingEntries = 52,   // See raft/messages.h.
+  SplitRound = 53,       // See worker/shard_splitter.h.
   RetentionNotice = 60,  // See shard/messages.h.
   // Between nodes, outside replication links; see node/identity_poll.h.
   IdentityLookup = 64,

@@ -233,29 +233,46 @@ std::function<void()> Checkpointer::commit_captures(MetadataPairs& pairs) {
   std::vector<std::pair<Replica*, LogIndex>> indexes;
   std::vector<std::pair<Replica*, std::int64_t>> releases;
   std::vector<std::function<void()>> creations;
+  // Returns false if a snapshot that was installed meanwhile has stored newer metadata.
+  const auto prepare_metadata = [&](Replica& replica, ShardMetadata& metadata) {
+    ShardState& state = replica.get_state();
+    if (replica.get_raft_state().is_frozen() || state.get_generation() != metadata.generation) {
+      return false;
+    }
+    if (state.has_unstored_children()) [[unlikely]] {
+      creations.push_back(store_children(environment_, replicas_, replica, metadata.position.index,
+                                         pairs.get_pairs()));
+    }
+    metadata.shared_cells = state.get_shared_cells();
+    indexes.emplace_back(&replica, metadata.position.index);
+    return true;
+  };
+  // A regular capture that has taken the children was a later one.
+  if (std::optional<Freeze> freeze = std::exchange(finished_freeze_, std::nullopt);
+      freeze &&
+      freeze->replica->get_state().has_unstored_child(freeze->split_metadata->position.index) &&
+      prepare_metadata(*freeze->replica, *freeze->split_metadata)) [[unlikely]] {
+    encode_fields(pairs.get_pairs(), StorePair{get_shard_metadata_key(freeze->replica->get_shard()),
+                                               encode_to_string(*freeze->split_metadata)});
+    for (Capture& capture : captures_) {
+      if (capture.replica == freeze->replica && capture.metadata &&
+          capture.metadata->metadata.position < freeze->split_metadata->position) {
+        COVER_BRANCH("SP5_capture_replaced");
+        capture.is_replaced = true;
+      }
+    }
+  }
   for (; !captures_.empty() && captures_.front().replica != current_replica_ &&
          captures_.front().wal_batch <= wal_.get_durable_batch();
        captures_.pop_front()) {
-    auto& [replica, captured, wal_start, wal_batch, replay_bytes] = captures_.front();
+    auto& [replica, captured, wal_start, wal_batch, replay_bytes, is_replaced] = captures_.front();
     releases.emplace_back(replica, replay_bytes);
     wal_starts_.push_back(wal_start);
-    // A snapshot that was installed meanwhile has stored newer metadata.
-    if (captured && !replica->get_raft_state().is_frozen() &&
-        replica->get_state().get_generation() == captured->metadata.generation) {
-      if (replica->get_state().has_unstored_children()) [[unlikely]] {
-        creations.push_back(store_children(environment_, replicas_, *replica, captured->metadata,
-                                           pairs.get_pairs()));
-      }
-      indexes.emplace_back(replica, captured->metadata.position.index);
+    if (captured && !is_replaced && prepare_metadata(*replica, captured->metadata)) {
       pairs.add_shard(std::move(*captured));
     }
-    // An earlier message of a child could open an empty replica instead of the one that its parent
-    // creates.
-    if (const ShardState& state = replica->get_state(); !state.has_unstored_children()) {
-      replicas_.add_known_splits(state.get_committed().get_split().split_hashes);
-    }
   }
-  if (metadata_.split_hashes.size() < replicas_.get_known_splits().size()) [[unlikely]] {
+  if (has_unsubmitted_splits()) [[unlikely]] {
     metadata_.split_hashes = replicas_.get_known_splits();
     add_node_metadata(pairs.get_pairs(), metadata_.wal_cursor);
   }
@@ -316,7 +333,8 @@ bool Checkpointer::store_final_wal_end() {
   return pending_wal_end_count_ == 0;
 }
 
-void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callback) {
+void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callback,
+                                  std::optional<ShardMetadata> split_metadata) {
   // A cache keeps the values of one instant only.
   const auto find_freeze = [&] { return std::ranges::find(freezes_, &replica, &Freeze::replica); };
   while (find_freeze() != freezes_.end()) {
@@ -327,13 +345,16 @@ void Checkpointer::freeze_replica(Replica& replica, std::function<void()> callba
     submit_cells(true);
   }
   replica.get_state().get_cells().begin_freeze();
-  freezes_.push_back({&replica, std::move(callback)});
+  freezes_.push_back({&replica, std::move(callback), std::move(split_metadata)});
 }
 
 void Checkpointer::continue_freeze(std::vector<Freeze>::iterator freeze, std::size_t record_count) {
   if (!freeze->replica->get_state().get_cells().is_freezing()) {
     freezes_.erase(freeze);
   } else if (write_back_records(*freeze->replica, record_count)) {
+    if (freeze->split_metadata) {
+      finished_freeze_ = {freeze->replica, nullptr, std::move(freeze->split_metadata)};
+    }
     submit_cells(true);
     freeze->callback();
     freezes_.erase(freeze);

@@ -40,7 +40,16 @@ class Checkpointer {
   bool run_slice(std::size_t record_count);
   // U5. Hands the cells of replica to the store in slices, with the values that they have now. Then
   // calls callback, before the store gets a later value. Drops it if a snapshot replaces the cells.
-  void freeze_replica(Replica& replica, std::function<void()> callback);
+  // SP5: the last batch also stores split_metadata, and the children that it covers. It is from
+  // before this call, and the WAL has made its entries durable.
+  void freeze_replica(Replica& replica, std::function<void()> callback,
+                      std::optional<ShardMetadata> split_metadata = {});
+  // SP2: keeps the store's queue empty until then, unless the checkpoint is awaited.
+  void pause_checkpoint(Instant end_time) { pause_end_time_ = end_time; }
+  // The next batch stores them.
+  [[nodiscard]] bool has_unsubmitted_splits() const {
+    return metadata_.split_hashes.size() < replicas_.get_known_splits().size();
+  }
   // Requests a checkpoint that also stores the metadata that has not changed.
   void request_all_metadata() { is_all_metadata_requested_ = true; }
   // These two store NodeMetadata::min_wal_end, the first at intervals. The second does so at its
@@ -56,16 +65,19 @@ class Checkpointer {
     WalBoundary wal_start;          // Precedes the records that the capture has repeated.
     BatchNumber wal_batch = 0;      // Holds them.
     std::int64_t replay_bytes = 0;  // What a replay saves once the metadata is durable.
+    bool is_replaced = false;       // SP5: a split has stored later metadata.
   };
   struct Freeze {
     Replica* replica = nullptr;
     std::function<void()> callback;
+    std::optional<ShardMetadata> split_metadata;
   };
 
   [[nodiscard]] bool is_due() const;
   [[nodiscard]] bool is_awaited() const;
   [[nodiscard]] bool is_ahead_of_schedule() const {
-    return !is_awaited() && pacer_.is_ahead_of_schedule();
+    return !is_awaited() &&
+           (pacer_.is_ahead_of_schedule() || environment_.clock.get_time() < pause_end_time_);
   }
   void start_checkpoint();
   void write_cells(std::size_t record_count);
@@ -98,7 +110,9 @@ class Checkpointer {
   Instant step_time_;          // Of the last such step.
   bool is_all_metadata_requested_ = false;
   bool is_storing_all_metadata_ = false;
-  std::vector<Freeze> freezes_;  // A checkpoint pauses until none is left.
+  std::vector<Freeze> freezes_;            // A checkpoint pauses until none is left.
+  std::optional<Freeze> finished_freeze_;  // It has split_metadata, for the batch being submitted.
+  Instant pause_end_time_ = Instant::min();
   std::vector<Replica*> remaining_replicas_;
   Replica* current_replica_ = nullptr;
   std::size_t selected_bytes_ = 0;           // Of current_replica_, at its capture.

@@ -14,23 +14,26 @@ namespace {
 HardState make_child_hard_state(const Replica& parent, const ChildShard& child,
                                 const Member& member) {
   const HardState& parent_state = parent.get_raft_state().get_hard_state();
-  return {.shard = child.shard,
-          .term = child.metadata.position.term,
-          .epoch = parent_state.epoch,
-          .is_excluded = parent_state.is_excluded,
-          .verified_boot_id =
-              parent_state.verified_boot_id == member.boot_id ? member.boot_id : BootId::None,
-          .is_damaged = parent_state.is_damaged,
-          .store_generation = child.metadata.generation,
-          .marker_lifetime_s = parent_state.marker_lifetime_s};
+  HardState state{.shard = child.shard,
+                  .term = child.metadata.position.term,
+                  .epoch = parent_state.epoch,
+                  .is_excluded = parent_state.is_excluded,
+                  .verified_boot_id = parent_state.verified_boot_id == member.boot_id
+                                          ? member.boot_id
+                                          : BootId::None,
+                  .is_damaged = parent_state.is_damaged,
+                  .store_generation = child.metadata.generation,
+                  .marker_lifetime_s = parent_state.marker_lifetime_s};
+  state.is_exclusion_revocable = parent_state.is_exclusion_revocable;
+  return state;
 }
 
 }  // namespace
 
 std::function<void()> store_children(const ShardEnvironment& environment, ReplicaSet& replicas,
-                                     Replica& parent, ShardMetadata& metadata, ByteBuffer& pairs) {
+                                     Replica& parent, LogIndex index, ByteBuffer& pairs) {
   std::vector<std::pair<ChildShard, std::string>> children;  // With their cell integrity.
-  for (ChildShard& child : parent.get_state().take_children(metadata)) {
+  for (ChildShard& child : parent.get_state().take_children(index)) {
     // A transfer has read the child's cells, and would end with metadata that lacks them.
     if (ShardLeader* const leader = parent.get_leader()) {
       leader->get_snapshot_transfers().end_transfers();
@@ -53,13 +56,13 @@ std::function<void()> store_children(const ShardEnvironment& environment, Replic
                   StorePair{get_integrity_key(child.shard), integrity});
     children.emplace_back(std::move(child), std::move(integrity));
   }
-  return [&replicas, children = std::move(children)] {
+  return [&replicas, &parent, children = std::move(children)] {
     for (const auto& [child, integrity] : children) {
       COVER_BRANCH("SP5_child_created");
       Replica& replica = replicas.finish_creation(child.shard);
       replica.get_state().recover_metadata(child.metadata);
       replica.get_integrity().decode_state(integrity);
-      replica.get_raft().start_child();
+      replica.get_raft().start_child(parent.get_leader() != nullptr);
     }
   };
 }

@@ -25,6 +25,11 @@ class LeaderBalancer {
   }
   // For an operator: warms target and hands over, whatever the load. Precondition: replica leads.
   void request_transfer(const Replica& replica, NodeId target);
+  // Per second, of a shard that this node leads.
+  [[nodiscard]] std::uint64_t get_request_rate(ShardId shard) const {
+    const auto record = shards_.find(shard);
+    return record != shards_.end() ? record->second.request_rate : 0;
+  }
 
  private:
   struct ShardRecord {

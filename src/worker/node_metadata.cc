@@ -5,6 +5,11 @@
 
 namespace tandemkv {
 
+std::size_t count_stored_splits(std::string_view bytes) {
+  NodeMetadata stored;
+  return decode_fields(bytes, stored) ? stored.split_hashes.size() : 0;
+}
+
 Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
   constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
   NodeMetadata stored;

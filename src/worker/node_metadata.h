@@ -66,6 +66,9 @@ struct NodeMetadata {
   }
 };
 
+// Returns 0 unless bytes are a NodeMetadata.
+std::size_t count_stored_splits(std::string_view bytes);
+
 // Fails unless bytes are the metadata of the node in expected, in a format that this program reads.
 // Gives expected the stored version, placement_hash, WAL cursor, WAL index, min_wal_end and splits.
 Status check_metadata(std::string_view bytes, NodeMetadata& expected);

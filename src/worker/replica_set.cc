@@ -42,11 +42,11 @@ ReplicaSet::ReplicaSet(const ShardEnvironment& environment, const ClusterMap& ma
 Replica& ReplicaSet::open_replica(ShardId shard) {
   std::unique_ptr<Replica>& replica = by_shard_.at(to_integer(shard));
   if (!replica) {
-    // A child has a view from its first state on, so its initial voters never count.
+    // A child's log does not start empty, so its empty replicas must never elect one another.
     replica = std::make_unique<Replica>(environment_, shard,
                                         to_integer(shard) < initial_placement_.size()
                                             ? initial_placement_[to_integer(shard)]
-                                            : map_.get_placement(shard, shards_),
+                                            : std::vector<NodeId>(),
                                         log_bytes_);
     apply_placement(*replica);
     const auto next =
@@ -91,6 +91,22 @@ Replica& ReplicaSet::finish_creation(ShardId shard) {
   return replica;
 }
 
+// SP6. An empty replica would be excluded, and need a snapshot.
+bool ReplicaSet::is_awaiting_parent(ShardId shard) const {
+  if (shard <= shards_.get_metadata_shard() || unfinished_children_.contains(shard)) {
+    return unfinished_children_.contains(shard);
+  }
+  const Replica* const parent = find_replica(shards_.get_parent(shard));
+  if (parent == nullptr) {
+    return is_awaiting_parent(shards_.get_parent(shard));
+  }
+  const RaftState& raft = parent->get_raft_state();
+  const ShardState& state = parent->get_state();
+  return (raft.get_trust() != Trust::Excluded || raft.get_log().get_last_index() > 0) &&
+         (state.has_unstored_children() ||
+          state.get_committed().get_split().split_hashes.size() < shards_.get_split_number(shard));
+}
+
 void ReplicaSet::prefetch_replicas(std::span<const ShardId> shards) const {
   for (int depth = 0; depth <= Replica::max_prefetch_depth; ++depth) {
     for (const ShardId shard : shards) {
@@ -102,6 +118,7 @@ void ReplicaSet::prefetch_replicas(std::span<const ShardId> shards) const {
 }
 
 void ReplicaSet::follow_placement() {
+  add_known_splits(map_.split_hashes);
   for (std::uint32_t shard = 0; shard < by_shard_.size(); ++shard) {
     if (by_shard_[shard] || (shard < map_.placement.size() && may_open_replica(ShardId{shard}) &&
                              absl::c_linear_search(map_.placement[shard], environment_.node_id))) {

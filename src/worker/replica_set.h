@@ -39,7 +39,8 @@ class ReplicaSet {
   bool begin_creation(ShardId shard);
   Replica& finish_creation(ShardId shard);
   [[nodiscard]] bool may_open_replica(ShardId shard) const {
-    return shards_.has_shard(shard) && !unfinished_children_.contains(shard);
+    return find_replica(shard) != nullptr ||
+           (shards_.has_shard(shard) && !is_awaiting_parent(shard));
   }
 
   // A node has too many replicas for the CPU cache. This overlaps the misses for all of shards.
@@ -59,7 +60,8 @@ class ReplicaSet {
   // SP8: the ids below it exist, or are about to.
   [[nodiscard]] std::uint32_t count_known_shard_ids() const {
     return to_integer(shards_.get_metadata_shard()) + 1 +
-           static_cast<std::uint32_t>(std::max(known_splits_.size(), map_.split_hashes.size()));
+           static_cast<std::uint32_t>(std::max(
+               known_splits_.size(), map_.split_hashes.size() + (map_.split.is_set() ? 1 : 0)));
   }
   // See CommitNotices::Sender.
   [[nodiscard]] bool send_commit_notice(ConnectionId connection, const CommitNotice& write) const;
@@ -81,6 +83,9 @@ class ReplicaSet {
   bool evict_records(std::size_t record_count);
 
  private:
+  // True if the node's replica of an ancestor of shard has yet to create the one of shard.
+  // Precondition: there is none.
+  [[nodiscard]] bool is_awaiting_parent(ShardId shard) const;
   void apply_placement(Replica& replica);
 
   const ShardEnvironment& environment_;

@@ -53,7 +53,8 @@ Worker::Worker(const WorkerEnvironment& environment)
                    counters_,
                    scratch_,
                    shard_table_,
-                   shared_generations_},
+                   shared_generations_,
+                   splitter_},
       replicas_(environment_, environment.map, shard_table_),
       request_batch_(environment_, config_, replicas_),
       history_reader_(environment_, wal_, wal_history_, replicas_),
@@ -163,9 +164,20 @@ bool Worker::deliver_message(NodeId sender, std::string_view payload) {
   }
   // The sender may have completed a split before this node, and repeats what matters.
   if (!replicas_.may_open_replica(message.shard)) [[unlikely]] {
+    if constexpr (std::same_as<Message, VoteRequest>) {
+      splitter_.hold_vote_request(sender, std::move(message));
+    }
     return true;
   }
-  if constexpr (std::same_as<Message, ScrubRequest>) {
+  if constexpr (std::same_as<Message, ShardSignal>) {
+    // The leader repeats the signal.
+    if (message.kind == SignalKind::Retire && !splitter_.prepare_erasure(message.shard)) {
+      return true;
+    }
+  }
+  if constexpr (std::same_as<Message, SplitRound>) {
+    splitter_.handle_message(sender, message);
+  } else if constexpr (std::same_as<Message, ScrubRequest>) {
     scrub_worker_.handle_request(sender, message);
   } else if constexpr (std::same_as<Message, ScrubReply>) {
     scrub_coordinator_.handle_reply(sender, message);
@@ -216,7 +228,7 @@ bool Worker::handle_peer_frame(NodeId sender, std::string_view payload) {
   return deliver_one_of.
   operator()<Append, AppendReply, StoredIndexes, VoteRequest, VoteReply, SnapshotChunk,
              SnapshotReply, ShardSignal, StaleRecord, ScrubRequest, ScrubReply, WarmRequest,
-             WarmReply, MissingEntries, RetentionNotice>();
+             WarmReply, MissingEntries, RetentionNotice, SplitRound>();
 }
 
 void Worker::handle_peer_change(NodeId node) {
@@ -298,6 +310,7 @@ void Worker::start_tick() {
 
 Instant Worker::run_replicas() {
   const bool has_more_timers = replicas_.run_timers();
+  splitter_.run_pending_work();
   scrub_worker_.run_pending_work();
   readability_checker_.run_pending_work();
   const Instant wake_time =

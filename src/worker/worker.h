@@ -12,6 +12,7 @@
 #include "worker/scrub_coordinator.h"
 #include "worker/scrub_worker.h"
 #include "worker/shard_freezer.h"
+#include "worker/shard_splitter.h"
 #include "worker/wal_catch_up.h"
 
 namespace tandemkv {
@@ -94,6 +95,8 @@ class Worker {
   [[nodiscard]] ReplicaSet& get_replica_set() { return replicas_; }
   [[nodiscard]] const ReplicaSet& get_replica_set() const { return replicas_; }
   [[nodiscard]] LeaderBalancer& get_balancer() { return balancer_; }
+  [[nodiscard]] const LeaderBalancer& get_balancer() const { return balancer_; }
+  [[nodiscard]] ShardSplitter& get_splitter() { return splitter_; }
   [[nodiscard]] HistoryReader& get_history_reader() { return history_reader_; }
   [[nodiscard]] const WalHistory& get_wal_history() const { return wal_history_; }
   [[nodiscard]] FilePurger& get_file_purger() { return file_purger_; }
@@ -135,6 +138,7 @@ class Worker {
   WorkScheduler work_scheduler_;
   SnapshotPacer snapshot_pacer_;
   ShardFreezer freezer_;
+  ShardSplitter splitter_{environment_, replicas_, checkpointer_};
   WalHistory wal_history_;
   ScratchBuffers scratch_;
   const ShardEnvironment environment_;

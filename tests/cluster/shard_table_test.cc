@@ -83,7 +83,7 @@ TEST(ShardTableTest, MapKeepsItsMetadataShardAcrossSplits) {
   EXPECT_THAT(PlacementModel(map, 1).get_data_shards(), ElementsAre(0, 1, 3));
 
   ShardTable table(2);
-  EXPECT_FALSE(map.has_shards_of(table));
+  EXPECT_TRUE(map.has_shards_of(table));
   EXPECT_FALSE(map.has_shards_of(ShardTable(3)));
   table.add_split(1000);
   EXPECT_TRUE(map.has_shards_of(table));

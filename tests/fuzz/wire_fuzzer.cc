@@ -14,6 +14,7 @@
 #include "wire/results.h"
 #include "worker/cache_warmer.h"
 #include "worker/scrub_messages.h"
+#include "worker/shard_splitter.h"
 
 namespace tandemkv {
 namespace {
@@ -52,8 +53,8 @@ void check_payload(std::string_view payload) {
                 AdminRequest, AdminReply, UnreachableNode, WindowProbe, FrameFragment, Heartbeat,
                 Append, AppendReply, StreamReply, VoteRequest, VoteReply, SnapshotChunk,
                 SnapshotReply, ShardSignal, StaleRecord, StoredIndexes, SettingsNotice,
-                ScrubRequest, ScrubReply, WarmRequest, WarmReply, MissingEntries, IdentityLookup>(
-      payload);
+                ScrubRequest, ScrubReply, WarmRequest, WarmReply, MissingEntries, SplitRound,
+                IdentityLookup>(payload);
 }
 
 void check_operations(std::string_view input) {

@@ -346,13 +346,122 @@ TEST_F(SplitScenario, OldDiskThatRepeatsSplitStartsUnverified) {
   node.get_storage().restore_disk(*old_disk);
   const FilterId filter = drop_appends(child_shard, {&node});
   node.start_process();
+  node.get_storage().set_extra_latency(DiskOperation::StoreWrite, 2s);
+  wait_until("the parent is verified",
+             [&] { return node.get_raft_state(first_shard).get_trust() == Trust::Verified; });
+  ASSERT_EQ(node.find_replica(child_shard), nullptr);
   wait_until("the node has a child", [&] { return node.find_replica(child_shard) != nullptr; });
   run_for(100ms);
 
   EXPECT_EQ(node.get_raft_state(first_shard).get_trust(), Trust::Verified);
   EXPECT_NE(node.get_raft_state(child_shard).get_trust(), Trust::Verified);
+  node.get_storage().clear_extra_latencies();
   get_network().remove_filter(filter);
   expect_both_halves();
+}
+
+TEST_F(SplitScenario, ParentAndChildKeepResultsOfEqualIndexesApart) {
+  start_with_records();
+  const std::array keys = {lower_values_.begin()->first, get_upper_key()};
+  const auto make_save = [](const std::string& key) { return key + std::string(8192, 'x'); };
+  split_shard();
+  const std::array sessions = {open_session(), open_session()};
+  for (std::size_t index = 0; index < 2; ++index) {
+    ASSERT_TRUE(
+        execute_request(sessions[index], make_write(keys[index], make_save(keys[index]))).is_ok());
+  }
+  const auto get_last_index = [&](ShardId shard) {
+    return wait_for_leader(shard).get_raft_state(shard).get_log().get_last_index();
+  };
+  while (get_last_index(first_shard) < get_last_index(child_shard)) {
+    ASSERT_TRUE(execute_request(session_, Request().increment_field(keys[0], "count", 1)).is_ok());
+  }
+  filter_messages<ClientReply>(FilterAction::Drop,
+                               [](const Envelope&, const auto&) { return true; });
+  std::vector<PendingReply> replies;
+  for (std::size_t index = 0; index < 2; ++index) {
+    replies.push_back(submit_request(sessions[index], Request()
+                                                          .get_field(keys[index], "owner")
+                                                          .increment_field(keys[index], "logins", 1)
+                                                          .set_timeout(20s)));
+  }
+  run_for(20ms);
+  ASSERT_EQ(get_last_index(first_shard), get_last_index(child_shard));
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    node.request_checkpoint();
+  }
+  run_for(200ms);
+  restart_all_nodes();
+  get_network().end_faults();
+
+  for (std::size_t index = 0; index < 2; ++index) {
+    const Reply reply = wait_for_reply(replies[index]);
+    ASSERT_TRUE(reply.is_ok()) << reply.status.message;
+    EXPECT_TRUE(reply.results[0].value == make_save(keys[index])) << "index=" << index;
+  }
+}
+
+// X8
+TEST_F(SplitScenario, OnlyChildAssignsDeadlineOfMovedKey) {
+  options_.settings.checkpoint_interval = 1s;
+  start_with_records();
+  const TestSession session{session_.client, session_.client->open_unrecorded_session()};
+  const std::string key = "payments";
+  const Request payment =
+      Request().increment_field(key, "count", 1).set_idempotency_key("{payments}:1", 3s);
+  ASSERT_TRUE(execute_request(session, payment).is_ok());
+  ASSERT_EQ(append_split(first_shard, get_key_hash(key)).message, "");
+  wait_for_replicas(child_shard);
+
+  EXPECT_TRUE(execute_request(session, payment).is_repeat);
+  run_for(6s);
+  EXPECT_FALSE(execute_request(session, payment).is_repeat);
+}
+
+// X4
+TEST_F(SplitScenario, ChildFinishesRemovalThatParentHasBegun) {
+  options_.settings.checkpoint_interval = 1s;
+  options_.settings.expiry_step_cells = 1;
+  start_with_records();
+  const std::string key = get_upper_key();
+  Request request;
+  for (int number = 0; number < 100; ++number) {
+    request.set_field(key, fmt::format("field{}", number), "old");
+  }
+  ASSERT_TRUE(execute_request(session_, request.set_expiry(key, 2s)).is_ok());
+  const Log& log = wait_for_leader().get_raft_state(first_shard).get_log();
+  const LogIndex last_index = log.get_last_index();
+  wait_until("the removal has begun", [&] { return log.get_last_index() >= last_index + 3; });
+  split_shard();
+  ASSERT_LT(log.get_last_index(), last_index + 100);
+  run_for(5s);
+
+  upper_values_.erase(key);
+  expect_both_halves();
+}
+
+// After a crash, the parent would replay earlier writes over the child's.
+TEST_F(SplitScenario, CheckpointInProgressStoresNoMetadataFromBeforeTheSplit) {
+  options_.replica_count = 1;
+  options_.settings.checkpoint_interval = 10s;
+  start_with_records();
+  Request request;
+  for (int number = 0; number < 500; ++number) {
+    request.set_field(fmt::format("guild:{}", number), "name", "old");
+  }
+  ASSERT_TRUE(execute_request(session_, request).is_ok());
+  SimulatedNode& node = wait_for_leader();
+  const std::uint64_t checkpoint_count = node.get_counters().checkpoints;
+  wait_until("a checkpoint is writing the shard back",
+             [&] { return node.get_state(first_shard).get_cache().count_selected_records() > 0; });
+  split_shard();
+  ASSERT_EQ(node.get_counters().checkpoints, checkpoint_count);
+  wait_until("it has ended", [&] { return node.get_counters().checkpoints > checkpoint_count; });
+
+  const std::optional<std::string> stored =
+      node.get_node().get_store().read_value(get_shard_metadata_key(first_shard));
+  EXPECT_GE(decode_trusted<ShardMetadata>(stored.value()).position.index,
+            node.get_state(first_shard).get_committed().get_split().index);
 }
 
 class SplitPowerLossScenario : public SplitScenario, public testing::WithParamInterface<int> {};

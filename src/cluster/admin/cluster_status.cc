@@ -7,6 +7,7 @@
 #include "cluster/admin/map_client.h"
 #include "cluster/admin/old_disks.h"
 #include "cluster/failure_domains.h"
+#include "cluster/leader_placement.h"
 #include "cluster/move_planner.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
@@ -16,6 +17,8 @@ namespace tandemkv {
 namespace {
 
 constexpr std::size_t max_hot_key_count = 10;
+// Twice the recommended size, so that both halves still have that.
+constexpr std::uint64_t max_advised_shard_bytes = 20'000'000'000;
 // For a node that has not answered in time, although its peers hear it.
 constexpr Duration slow_node_timeout = std::chrono::seconds(5);
 
@@ -117,6 +120,8 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader,
   status.has_undamaged_leader = !is_damaged(leader.condition);
   status.pending_entry_count = leader.last_index - leader.commit_index;
   status.waiting_request_count = leader.waiting_request_count;
+  status.requests_per_second = leader.request_rate;
+  status.stored_bytes = leader.stored_bytes;
   ProblemList problems;
   if (is_damaged(leader.condition)) {
     problems.add_node("damaged data", leader.leader);
@@ -211,6 +216,23 @@ ShardStatus merge_replicas(ShardId shard, const std::vector<NodeId>& placement,
   return status;
 }
 
+SplitStatus describe_split(const SplitIntent& intent, const NodeReports& reports) {
+  SplitStatus status{intent.shard, intent.first_hash, intent.is_cancelled};
+  for (const auto& [node, report] : reports) {
+    if (report.is_ok() && !report->split_problem.empty()) {
+      status.problem = report->split_problem;
+    }
+  }
+  return status;
+}
+
+bool has_replica(const NodeReports& reports, ShardId shard) {
+  return std::ranges::any_of(reports, [&](const auto& item) {
+    return item.second.is_ok() &&
+           std::ranges::count(item.second->replicas, shard, &ReplicaReport::shard) > 0;
+  });
+}
+
 void add_reports(AdminClient& admin, Duration timeout, NodeReports& reports) {
   std::vector<AdminCall> calls;
   for (const auto& [node, address] : admin.get_addresses()) {
@@ -274,7 +296,38 @@ bool is_shard_available(const ReplicaReport& leader) {
          leader.hash_mismatch.empty();
 }
 
-ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
+std::string advise_split(const ClusterStatus& status, const ShardStatus& shard) {
+  if (shard.stored_bytes > max_advised_shard_bytes) {
+    return fmt::format("it stores {} GB, and moves and is rebuilt as a whole",
+                       shard.stored_bytes / 1'000'000'000);
+  }
+  const auto leader = std::ranges::find(status.nodes, shard.leader, &NodeStatus::id);
+  if (leader == status.nodes.end() || leader->load_problem.empty()) {
+    return {};
+  }
+  // A transfer relieves a node whose load has many shards, and nothing divides a key's.
+  std::uint64_t node_rate = 0;
+  for (const ShardStatus& other : status.shards) {
+    node_rate += other.leader == shard.leader ? other.requests_per_second : 0;
+  }
+  const bool has_dominant_key = std::ranges::any_of(status.hot_keys, [&](const HotKey& key) {
+    return key.shard == shard.shard && key.requests_per_second > shard.requests_per_second / 4 * 3;
+  });
+  return shard.requests_per_second > std::max(node_rate / 2, min_shard_load) && !has_dominant_key
+             ? fmt::format("its {} requests/s saturate node {}", shard.requests_per_second,
+                           shard.leader)
+             : "";
+}
+
+ClusterStatus merge_reports(ClusterMap map, const NodeReports& reports) {
+  std::vector<SplitStatus> splits;
+  if (map.split.is_set()) {
+    splits.push_back(describe_split(map.split, reports));
+    // The report of the split waits for its child, which may need an operator's help.
+    if (has_replica(reports, static_cast<ShardId>(map.placement.size()))) {
+      map.complete_split();
+    }
+  }
   ClusterStatus status{
       .cluster_id = map.cluster_id,
       .map_version = map.version,
@@ -284,6 +337,7 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
       .evacuations = map.evacuations,
       .moves = map.moves,
       .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size(),
+      .splits = std::move(splits),
       .map = map};
   // After the last running node's upgrade, the operator must wait for the version to rise. A node
   // that is down prevents that even if it is evacuated.
@@ -338,7 +392,10 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
     }
     status.hot_keys.insert(status.hot_keys.end(), report->hot_keys.begin(), report->hot_keys.end());
     for (const ReplicaReport& replica : report->replicas) {
-      replicas.at(to_integer(replica.shard))[node.id] = &replica;
+      // A node may have a later map.
+      if (to_integer(replica.shard) < replicas.size()) {
+        replicas[to_integer(replica.shard)][node.id] = &replica;
+      }
     }
   }
   for (std::size_t shard = 0; shard < replicas.size(); ++shard) {
@@ -366,6 +423,12 @@ ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports) {
   status.metadata_shard = std::move(*metadata_shard);
   status.shards.erase(metadata_shard);
   keep_hottest_keys(status.hot_keys, max_hot_key_count);
+  const ShardTable table = map.make_shard_table();
+  for (ShardStatus& shard : status.shards) {
+    shard.first_hash = table.get_range(shard.shard).first;
+    shard.last_hash = table.get_range(shard.shard).last;
+    shard.split_advice = advise_split(status, shard);
+  }
   return status;
 }
 

@@ -59,6 +59,18 @@ struct ShardStatus {
   // latest logs that would complete a verified majority. Empty if too few of them are not known to
   // be old.
   std::vector<NodeId> vouchable_nodes;
+  KeyHash first_hash = 0;  // These two are 0 for the metadata shard.
+  KeyHash last_hash = 0;
+  std::uint64_t requests_per_second = 0;
+  std::uint64_t stored_bytes = 0;  // Of its leader, estimated.
+  std::string split_advice;        // Why it should be split, or empty.
+};
+
+struct SplitStatus {
+  ShardId shard{};
+  KeyHash first_hash = 0;
+  bool is_cancelled = false;
+  std::string problem;  // Why it has not begun, if its leader tells.
 };
 
 struct ClusterStatus {
@@ -80,7 +92,8 @@ struct ClusterStatus {
   std::vector<Evacuation> evacuations;
   std::vector<ReplicaMove> moves;
   std::uint64_t waiting_move_count = 0;
-  ClusterMap map;  // Not in the JSON form.
+  std::vector<SplitStatus> splits;  // At most one.
+  ClusterMap map;  // With the child of its intent, if a node has that. Not in the JSON form.
 
   // Precondition: shard is a data shard or the metadata shard.
   [[nodiscard]] const ShardStatus& get_shard(ShardId shard) const {
@@ -98,18 +111,24 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, id, address, zone, version, certi
                                    identity_problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, term, voters,
                                    commit_index, pending_entry_count, max_follower_lag,
-                                   waiting_request_count, scrub_time_ms, problem, vouchable_nodes)
+                                   waiting_request_count, scrub_time_ms, problem, vouchable_nodes,
+                                   first_hash, last_hash, requests_per_second, stored_bytes,
+                                   split_advice)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitStatus, shard, first_hash, is_cancelled, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, legacy_nodes, map_version,
                                    nodes, shards, metadata_shard, hot_keys, evacuations, moves,
-                                   waiting_move_count, cluster_version, outdated_nodes)
+                                   waiting_move_count, cluster_version, outdated_nodes, splits)
 
 // False if the shard refuses or cannot commit writes. leader is the report of its leader.
 bool is_shard_available(const ReplicaReport& leader);
 
+// Returns why shard should be split, or "". status needs its nodes, shards and hot keys.
+std::string advise_split(const ClusterStatus& status, const ShardStatus& shard);
+
 using NodeReports = std::map<NodeId, Result<NodeReport>>;
 
 // Precondition: reports has an item for each node of map.
-ClusterStatus merge_reports(const ClusterMap& map, const NodeReports& reports);
+ClusterStatus merge_reports(ClusterMap map, const NodeReports& reports);
 
 // Needs no majority. Fails only if no node answers.
 Result<ClusterStatus> fetch_cluster_status(AdminClient& admin,

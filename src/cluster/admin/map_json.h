@@ -28,13 +28,36 @@ inline void from_json(const nlohmann::json& json, MapChangeKind& kind) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapNode, id, address, zone, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evacuation, node, reason, successor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaMove, shard, source, target)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitIntent, version, shard, first_hash, is_cancelled)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredSettings, version, assignments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterMap, version, nodes, placement, evacuations,
                                                 moves, cluster_id, founding_disks, legacy_nodes,
                                                 settings, full_nodes, cluster_version,
-                                                upgraded_nodes, searched_shards)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MapChange, kind, node, shard, new_node, members,
-                                   allows_reduced_tolerance, cluster_id, assignments)
+                                                upgraded_nodes, searched_shards, split_hashes,
+                                                split)
+inline void to_json(nlohmann::json& json, const MapChange& change) {
+  json = {{"kind", change.kind},
+          {"node", change.node},
+          {"shard", change.shard},
+          {"new_node", change.new_node},
+          {"members", change.members},
+          {"allows_reduced_tolerance", change.allows_reduced_tolerance},
+          {"cluster_id", change.cluster_id},
+          {"assignments", change.assignments},
+          {"first_hash", change.first_hash}};
+}
+// The previous release sends no first_hash.
+inline void from_json(const nlohmann::json& json, MapChange& change) {
+  change = {.kind = json.at("kind"),
+            .node = json.at("node"),
+            .shard = json.at("shard"),
+            .new_node = json.at("new_node"),
+            .members = json.at("members"),
+            .allows_reduced_tolerance = json.at("allows_reduced_tolerance"),
+            .cluster_id = json.at("cluster_id"),
+            .assignments = json.at("assignments"),
+            .first_hash = json.value("first_hash", KeyHash{0})};
+}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IdentityReport, cluster_id, disk_id, placement_hash,
                                                 legacy_nodes, max_cluster_version, start_id)
 

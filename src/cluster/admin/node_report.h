@@ -50,6 +50,8 @@ struct ReplicaReport {
   std::uint64_t waiting_request_count = 0;
   std::string hash_mismatch;  // D4: the versions among which the last scrub could not choose.
   std::uint64_t unreplayed_count = 0;  // D7
+  std::uint64_t request_rate = 0;      // Per second.
+  std::uint64_t stored_bytes = 0;
 };
 
 struct HotKey {
@@ -96,7 +98,9 @@ struct NodeReport {
   std::string load_problem;      // Empty unless its event loop is saturated.
   std::string identity_problem;  // N7: empty unless it expects another cluster.
   bool is_disk_full = false;
-  std::string disk_problem;  // Empty while space is ample.
+  std::string disk_problem;   // Empty while space is ample.
+  std::string split_problem;  // SP2: why a shard that it leads has not begun its split, or empty.
+  std::uint64_t unsplittable_client_count = 0;  // SP8
   ProcessReport process;
   // Both are empty in a summary.
   std::vector<HotKey> hot_keys;
@@ -119,12 +123,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, lead
                                                 waiting_request_count, condition, scrub_time_ms,
                                                 hash_mismatch, is_suspended, has_log_conflict,
                                                 is_exclusion_revocable, is_vouch_pending,
-                                                unreplayed_count)
+                                                unreplayed_count, request_rate, stored_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, legacy_nodes, process, map_version, replica_count, leader_count, leaderless_count,
     pending_entry_count, request_count, clock_problem, is_disk_full, disk_problem, fitness,
     fitness_problem, is_faulty, load_problem, unreachable_peers, hot_keys, replicas, boot_id,
-    unconverted_shard_count, live_peers, identity_problem)
+    unconverted_shard_count, live_peers, identity_problem, split_problem, unsplittable_client_count)
 
 }  // namespace tandemkv

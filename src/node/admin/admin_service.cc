@@ -221,6 +221,8 @@ AdminService::AdminService(Node& node)
   add_command("rebuild", std::bind_front(rebuild_replica, std::ref(node)));
   add_command("status", [this](const Json& arguments, const AdminResponder& responder) {
     NodeReport report = build_node_report(node_, arguments.value("summary", false));
+    report.split_problem = map_controller_.get_split_controller().get_problem();
+    report.unsplittable_client_count = node_.get_connections().count_unsplittable_clients();
     if (complete_report) {
       complete_report(report);
     }
@@ -228,6 +230,15 @@ AdminService::AdminService(Node& node)
   });
   add_command("get_map", [&node](const Json&, const AdminResponder& responder) {
     responder.send_json(node.get_cluster_map());
+  });
+  add_command("poll_map", [this](const Json&, const AdminResponder& responder) {
+    get_map_store().refresh_map(Consistency::Causal,
+                                [responder](const Status&) { responder.send_json(); });
+  });
+  add_command("sample_hashes", [&node](const Json& arguments, const AdminResponder& responder) {
+    responder.send_json(
+        {{"hashes", list_sampled_hashes(node, arguments.at("shard"),
+                                        Duration(arguments.at("age_us").get<Duration::rep>()))}});
   });
   add_command("get_command_count", [this](const Json&, const AdminResponder& responder) {
     get_map_store().read_command_count([responder](const Result<std::int64_t>& count) {

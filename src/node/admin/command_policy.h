@@ -17,13 +17,14 @@ inline bool is_status_command(std::string_view command) {
 }
 
 // A backup or export repeats these many times. Its append_markers and release_snapshots stand for
-// them in the log, as change_map, throttle and start_purge do for the last five.
+// them in the log, as change_map, throttle and start_purge do for the last seven.
 inline bool is_logged_command(std::string_view command) {
   constexpr std::array names = {"hash_snapshots",     "list_snapshots",    "prepare_snapshots",
                                 "read_cells",         "read_changes",      "read_log",
                                 "release_cells",      "find_snapshots",    "read_transactions",
                                 "plan_cut",           "get_command_count", "sync_map",
-                                "get_throttle_fence", "prepare_purge",     "continue_purge"};
+                                "get_throttle_fence", "prepare_purge",     "continue_purge",
+                                "poll_map",           "sample_hashes"};
   return !is_status_command(command) && !absl::c_linear_search(names, command);
 }
 

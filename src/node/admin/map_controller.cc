@@ -18,6 +18,11 @@ constexpr Duration poll_interval_per_node = 2ms;
 }  // namespace
 
 Instant MapController::run_pending_work() {
+  const Instant split_time = splits_.run_pending_work();
+  return std::min(split_time, check_map());
+}
+
+Instant MapController::check_map() {
   const Instant now = node_.get_time();
   // The shard's next move waits for the report, so that follows the confirmations at once.
   if (now < next_check_time_ &&
@@ -31,6 +36,7 @@ Instant MapController::run_pending_work() {
   report_upgrade(reports);
   report_version(reports);
   report_space(reports);
+  splits_.add_report(reports);
   if (!node_.is_ready() || !node_.has_cluster() || node_.is_stopping()) {
     return next_check_time_;
   }
@@ -78,18 +84,21 @@ bool MapController::send_reports(const std::vector<MapChange>& reports) {
 
 Duration MapController::get_poll_interval(bool expects_change) const {
   const ClusterMap& map = node_.get_cluster_map();
-  const bool is_idle = !expects_change && map.moves.empty() && map.unconverted_shards.empty();
+  const bool is_idle =
+      !expects_change && map.moves.empty() && map.unconverted_shards.empty() && !map.split.is_set();
   return std::max<Duration>(is_idle ? idle_poll_interval : min_check_interval,
                             poll_interval_per_node * std::ssize(map.nodes));
 }
 
 std::map<ShardId, Term> MapController::find_unconfirmed_leaders() const {
   std::map<ShardId, Term> terms;
+  const SplitIntent& split = node_.get_cluster_map().split;
   for (const Replica* replica : node_.get_replicas()) {
     if (const RaftLeader* leader = replica->get_raft_leader();
         leader != nullptr && !leader->is_placement_current() &&
         !replica->get_raft_state().has_pending_view() &&
-        !replica->get_raft_state().is_view_settled()) {
+        (!replica->get_raft_state().is_view_settled() ||
+         (split.is_set() && split.shard == replica->get_shard()))) {
       terms.emplace(replica->get_shard(), leader->get_term());
     }
   }

@@ -6,6 +6,7 @@
 
 #include "node/admin/map_store.h"
 #include "node/admin/report_inbox.h"
+#include "node/admin/split_controller.h"
 
 namespace tandemkv {
 
@@ -19,6 +20,7 @@ class MapController {
   // Returns the latest time for the next call.
   Instant run_pending_work();
   [[nodiscard]] MapStore& get_store() { return store_; }
+  [[nodiscard]] const SplitController& get_split_controller() const { return splits_; }
 
   // I6. Only a server has records of release 0.1, and replaces this.
   std::function<bool(ShardId)> is_shard_converted = [](ShardId) { return true; };
@@ -30,10 +32,12 @@ class MapController {
     Position view;
   };
 
+  Instant check_map();
   [[nodiscard]] Duration get_poll_interval(bool expects_change) const;
   // Returns false if it has sent no request.
   bool send_reports(const std::vector<MapChange>& reports);
-  // V9: returns the terms of the leaders that need a current map to change their members.
+  // V9: returns the terms of the leaders that need a current map to change their members, or to
+  // split.
   [[nodiscard]] std::map<ShardId, Term> find_unconfirmed_leaders() const;
   // The replicas of moving shards that this node leads, and that have no current confirmation.
   [[nodiscard]] std::vector<Replica*> find_settled_replicas() const;
@@ -49,6 +53,7 @@ class MapController {
   Node& node_;
   MapStore store_;
   ReportInbox inbox_{node_, store_};
+  SplitController splits_{node_};
   bool has_request_ = false;
   Instant next_check_time_;
   Instant poll_time_ = Instant::min();

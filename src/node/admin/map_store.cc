@@ -56,7 +56,9 @@ struct MapLayout {
     visit(self.map.version, self.map.placement, self.map.evacuations, self.map.moves);
     visit.visit_added(self.map.cluster_id, self.map.legacy_nodes, self.map.settings);
     // It stays empty while the previous release may run.
-    visit.visit_added_if(!self.map.move_versions.empty(), self.map.move_versions);
+    visit.visit_added_if(!self.map.move_versions.empty() || self.map.has_splits(),
+                         self.map.move_versions);
+    visit.visit_added_if(self.map.has_splits(), self.map.split_hashes, self.map.split);
   }
 };
 
@@ -86,6 +88,7 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
       const std::optional<std::string>& shards = reply.results[7].value;
       const std::optional<std::string>& upgraded_nodes = reply.results[9].value;
       ClusterMap map = node_.get_cluster_map();
+      map.split = {};  // The layout omits it after a cancellation of the first split.
       MapLayout layout{map};
       // An operator's credentials permit any write to the record, and every node reads it.
       if (!decode_fields(*reply.results[1].value, layout) ||

@@ -22,7 +22,8 @@ void prepare_purge(Node& node, const nlohmann::json& arguments, const AdminRespo
   std::map<ShardId, LogIndex> cleared_indexes;
   for (const Replica* replica : node.get_replicas()) {
     const RaftState& raft = replica->get_raft_state();
-    if (to_integer(replica->get_shard()) >= indexes.size() || raft.is_inactive()) {
+    if (to_integer(replica->get_shard()) >= indexes.size() || raft.is_inactive() ||
+        replica->get_shard() == node.get_config().get_metadata_shard()) {
       continue;
     }
     const LogIndex index = indexes[to_integer(replica->get_shard())];

@@ -89,6 +89,8 @@ ReplicaReport build_replica_report(const Node& node, Replica& replica) {
     report.unreplayed_count = leader->get_unreplayed_count();
     report.is_serving = replica.get_raft_leader()->is_serving();
     report.waiting_request_count = leader->get_waiting_count();
+    report.request_rate = node.get_worker().get_balancer().get_request_rate(replica.get_shard());
+    report.stored_bytes = replica.get_state().estimate_stored_bytes();
     const ProgressTracker& progress = replica.get_raft_leader()->get_progress();
     for (const FollowerLink& link : progress.get_links()) {
       if (link.node != node.get_id()) {
@@ -102,6 +104,17 @@ ReplicaReport build_replica_report(const Node& node, Replica& replica) {
 }
 
 }  // namespace
+
+std::vector<KeyHash> list_sampled_hashes(const Node& node, ShardId shard, Duration max_age) {
+  std::vector<KeyHash> hashes;
+  for (const KeySample& sample : node.get_counters().key_samples) {
+    if (!sample.key.empty() && node.get_time() - sample.time <= max_age &&
+        node.get_shard_table().get_key_shard(sample.key) == shard) {
+      hashes.push_back(get_key_hash(sample.key));
+    }
+  }
+  return hashes;
+}
 
 NodeReport build_node_report(const Node& node, bool is_summary) {
   NodeReport report{.boot_id = node.get_boot_id(),

@@ -169,7 +169,8 @@ bool SnapshotSender::has_copied_cells() const {
 
 LogIndex SnapshotSender::get_min_snapshot_index() const {
   const FollowerLink* const link = progress_.find_link(receiver_);
-  return std::max<LogIndex>(link == nullptr ? 0 : link->get_min_snapshot_index(), 1);
+  return std::max<LogIndex>(
+      {link == nullptr ? 0 : link->get_min_snapshot_index(), state_.get_stored_split_index(), 1});
 }
 
 bool SnapshotSender::is_metadata_usable() const {

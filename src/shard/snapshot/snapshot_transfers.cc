@@ -132,7 +132,7 @@ SnapshotChunk SnapshotTransfers::make_offer(const FollowerLink& link) {
   // The store lacks the cells of the entries after the checkpoint.
   const Log& log = raft_.get_log();
   const std::uint64_t byte_count =
-      environment_.store.count_group_bytes(state_.get_cache().get_generation_prefix()) +
+      state_.estimate_stored_bytes() +
       log.get_byte_count(std::max(state_.get_checkpoint_index(), log.get_base_index()),
                          raft_.get_commit_index());
   return {.shard = raft_.get_shard(),

@@ -128,13 +128,12 @@ void ShardState::add_child(const SplitDetail& detail) {
                    committed_.make_child_state(detail), get_metadata({})};
   child.metadata.control_state = child.control_state.encode_state();
   unstored_children_.push_back(std::move(child));
-  environment_.checkpoint_signals.request_checkpoint();
+  environment_.split_listener.handle_split(raft_.get_shard());
 }
 
-std::vector<ChildShard> ShardState::take_children(ShardMetadata& metadata) {
+std::vector<ChildShard> ShardState::take_children(LogIndex index) {
   std::vector<ChildShard> children;
-  while (has_unstored_children() &&
-         unstored_children_.front().metadata.position <= metadata.position) {
+  while (has_unstored_child(index)) {
     ChildShard& child = children.emplace_back(std::move(unstored_children_.front()));
     unstored_children_.erase(unstored_children_.begin());
     const KeyHash first_hash = child.control_state.get_split().range.first;
@@ -142,11 +141,19 @@ std::vector<ChildShard> ShardState::take_children(ShardMetadata& metadata) {
     child.metadata.shared_cells = shared_cells_;
     child.metadata.shared_cells.hashes.first = first_hash;
     shared_cells_.hashes.last = first_hash - 1;
-    metadata.shared_cells = shared_cells_;
+    stored_split_index_ = child.metadata.position.index;
     environment_.shared_generations.set_cells(raft_.get_shard(), shared_cells_);
     has_stale_generation_ = true;  // The node may create no replica of the child.
   }
   return children;
+}
+
+// Hashes are uniform, so the replicas of a generation have its bytes in the ratio of their ranges.
+std::uint64_t ShardState::estimate_stored_bytes() const {
+  const auto byte_count = static_cast<double>(
+      environment_.store.count_group_bytes(get_cache().get_generation_prefix()));
+  return static_cast<std::uint64_t>(byte_count * environment_.shared_generations.get_share(
+                                                     raft_.get_shard(), environment_.shards));
 }
 
 AnchorMatch ShardState::match_anchor(const LogAnchor& anchor, LogIndex last_read_index) const {
@@ -219,7 +226,8 @@ ShardMetadata ShardState::get_metadata(std::string control_state) const {
 void ShardState::set_generation(std::uint32_t generation, const SharedCells& shared_cells) {
   generation_ = generation;
   shared_cells_ = shared_cells;
-  unstored_children_.clear();  // They lose their cells, and need snapshots.
+  unstored_children_.clear();  // After an erasure, no child is needed here.
+  stored_split_index_ = 0;
   environment_.shared_generations.set_cells(raft_.get_shard(), shared_cells);
   cells_.reset_cells(shared_cells.is_set() ? shared_cells.generation_prefix
                                            : get_generation_prefix(raft_.get_shard(), generation));

@@ -100,13 +100,21 @@ class ShardState {
   std::vector<KeyRange> take_stale_ranges();
 
   // Splits.
-  // True if an applied split awaits a checkpoint.
+  // True if an applied split awaits the write-back of its cells.
   [[nodiscard]] bool has_unstored_children() const { return !unstored_children_.empty(); }
-  // Returns those that the captured metadata covers, and gives them their part of its generation.
-  // The caller stores metadata at once.
-  std::vector<ChildShard> take_children(ShardMetadata& metadata);
+  [[nodiscard]] bool has_unstored_child(LogIndex max_index) const {
+    return has_unstored_children() &&
+           unstored_children_.front().metadata.position.index <= max_index;
+  }
+  // Returns those up to index, and gives them their part of the generation. The caller stores the
+  // metadata of index at once, with get_shared_cells().
+  std::vector<ChildShard> take_children(LogIndex index);
+  [[nodiscard]] const SharedCells& get_shared_cells() const { return shared_cells_; }
   // This replica's part of its generation. It includes the unstored children.
   [[nodiscard]] HashRange get_stored_hashes() const { return shared_cells_.hashes; }
+  // Metadata before this index belongs to more hashes.
+  [[nodiscard]] LogIndex get_stored_split_index() const { return stored_split_index_; }
+  [[nodiscard]] std::uint64_t estimate_stored_bytes() const;
 
   // Snapshots.
   // Chooses the generation of the next replace_state, and returns its prefix.
@@ -154,6 +162,7 @@ class ShardState {
   std::uint32_t next_generation_ = 0;
   bool has_stale_generation_ = false;
   SharedCells shared_cells_;
+  LogIndex stored_split_index_ = 0;
   std::vector<ChildShard> unstored_children_;  // In log order.
 };
 

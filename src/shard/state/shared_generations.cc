@@ -38,6 +38,22 @@ void SharedGenerations::set_cells(ShardId shard, const SharedCells& cells) {
   }
 }
 
+double SharedGenerations::get_share(ShardId shard, const ShardTable& table) const {
+  const auto count_hashes = [&](ShardId owner) {
+    return table.has_shard(owner) ? static_cast<double>(table.get_range(owner).get_size()) : 0;
+  };
+  for (const auto& [prefix, parts] : parts_) {
+    if (parts.contains(shard)) {
+      double total_count = 0;
+      for (const auto& [owner, hashes] : parts) {
+        total_count += count_hashes(owner);
+      }
+      return count_hashes(shard) / total_count;
+    }
+  }
+  return 1;
+}
+
 std::vector<KeyRange> SharedGenerations::list_stale_ranges(ShardId shard,
                                                            std::uint32_t end_generation) const {
   std::vector<KeyRange> ranges;

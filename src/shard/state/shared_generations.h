@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/shard_table.h"
 #include "store/record_store.h"
 
 namespace tandemkv {
@@ -30,6 +31,8 @@ class SharedGenerations {
   // shared ones. Deleting it again has no effect.
   [[nodiscard]] std::vector<KeyRange> list_stale_ranges(ShardId shard,
                                                         std::uint32_t end_generation) const;
+  // Returns the fraction of the hashes in use of its generation that shard has.
+  [[nodiscard]] double get_share(ShardId shard, const ShardTable& table) const;
 
  private:
   // By generation prefix. One without parts stays, since a checkpoint may still write to it.

@@ -29,7 +29,7 @@ bool has_catalog(const fs::path& directory) {
 
 // A missing or unreadable file of cells is damage, which a read reports. A lack of permissions is
 // not. Of the metadata, only a wrong checksum is, since a file may be back at the next start.
-std::optional<OpenFailure> check_files(OpenedStore& store, ShardId last_shard) {
+std::optional<OpenFailure> check_files(OpenedStore& store, const TableStoreOptions& options) {
   for (const std::string& name : store.files.directory->list_files()) {
     if (const fs::path path = store.files.directory->get_path() / name;
         store.catalog.is_file_used(name) &&
@@ -38,7 +38,13 @@ std::optional<OpenFailure> check_files(OpenedStore& store, ShardId last_shard) {
       return OpenFailure{make_file_error("cannot read", path).message};
     }
   }
-  for (const std::string& key : list_metadata_keys(last_shard)) {
+  std::size_t last_shard = to_integer(options.last_shard);
+  if (const Result<std::string> node_metadata =
+          read_newest_value(store.files, *store.catalog.get_groups(), node_metadata_key);
+      node_metadata.is_ok() && options.count_split_shards) {
+    last_shard += options.count_split_shards(*node_metadata);
+  }
+  for (const std::string& key : list_metadata_keys(static_cast<ShardId>(last_shard))) {
     const std::uint64_t failed_read_count = store.files.directory->get_failed_read_count();
     if (const Result<std::string> value =
             read_newest_value(store.files, *store.catalog.get_groups(), key);
@@ -77,7 +83,7 @@ std::optional<OpenFailure> open_locked_store(const TableStoreOptions& options, F
   store = std::make_unique<OpenedStore>(std::move(locked_directory),
                                         StoreSizes{.index_cache_bytes = options.index_cache_bytes},
                                         contents);
-  if (auto failure = check_files(*store, options.last_shard)) {
+  if (auto failure = check_files(*store, options)) {
     return failure;
   }
   if (needs_upgrade) {

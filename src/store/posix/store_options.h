@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <functional>
+#include <string_view>
 
 #include "common/config.h"
 
@@ -19,6 +21,8 @@ struct TableStoreOptions {
   bool can_quarantine_corrupt_store = false;
   // The store opens only if the metadata of the node and of the shards up to this one is readable.
   ShardId last_shard{};
+  // If set, it returns the number of further shards, from the value of node_metadata_key.
+  std::function<std::size_t(std::string_view)> count_split_shards;
   std::size_t index_cache_bytes = 64 * mebibyte;
   // No load starts while the results whose callbacks have not run are at least this large.
   std::size_t max_loaded_bytes = 16 * mebibyte;
