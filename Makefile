@@ -29,7 +29,7 @@ test: all previous-release
 	scripts/install-packages test clients
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --timeout 600 --output-on-failure
 
-faults: programs
+faults: programs previous-release
 	scripts/install-packages test
 	cmake --build $(BUILD_DIRECTORY) --target disk_stall
 	python3 -B tests/faults --bin-directory $(BUILD_DIRECTORY)/bin

@@ -119,7 +119,7 @@ void add_configure_command(CLI::App& program) {
       ->required();
   command.add_option("--output", options->output_path, "Configuration file to create")->required();
   command.add_option("--name", options->config.name, "Cluster name");
-  command.add_option("--shards", options->config.shard_count, "Shard count, fixed at creation");
+  command.add_option("--shards", options->config.shard_count, "Shard count at creation");
   command.add_option("--replicas", options->config.replica_count, "Replicas per shard");
   command.add_option("--nodes-per-host", options->nodes_per_host, "Default NODES_ON_HOST");
   command.add_option("--base-port", options->base_port, "Port of the first node on each host");

@@ -4,6 +4,7 @@
 
 #include "backup/cluster_snapshot.h"
 #include "cli/admin_support.h"
+#include "cli/split_command.h"
 #include "cluster/admin/cluster_status.h"
 #include "cluster/admin/map_client.h"
 #include "common/check.h"
@@ -260,6 +261,7 @@ void add_shard_commands(CLI::App& program) {
       .add_flag("--all", options->is_for_all_shards,
                 "Instead of NODE: release every shard that waits for a voter's disk")
       ->excludes("--shard");
+  add_split_command(family);
 }
 
 const CommandFamily shard_family(add_shard_commands);

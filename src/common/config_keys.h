@@ -25,7 +25,7 @@ inline constexpr ValueRange duration_or_zero_range{0, duration_range.max};
 
 void visit_cluster_keys(auto& config, auto&& visit) {
   visit("name", config.name, "Identifies the cluster. Nodes and clients of others are refused.");
-  visit("shard_count", config.shard_count, "Number of shards. Fixed at creation.",
+  visit("shard_count", config.shard_count, "Number of shards at creation, before any split.",
         ValueRange{1, max_shard_count});
   visit("replica_count", config.replica_count, "Replicas per shard: 1, 3 or 5. Fixed at creation.",
         ValueRange{1, 5});

@@ -19,6 +19,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO",
                         help=f"default: all of {', '.join(SCENARIOS)}")
     parser.add_argument("--bin-directory", type=Path, default=Path("build/bin"))
+    parser.add_argument("--release-bin-directory", type=Path,
+                        default=Path("build/releases/3fa47af/build/bin"),
+                        help="the previous release, which creates the clusters that grow")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the traffic")
     parser.add_argument("--duration", type=float, default=30, help="seconds of load per scenario")
     parser.add_argument("--trials", type=int, default=20,
@@ -64,7 +67,8 @@ def run_suite() -> int:
                       Path(tempfile.mkdtemp(prefix="tandemkv-faults-")), arguments.seed,
                       arguments.duration, arguments.trials, arguments.rate, arguments.sessions,
                       arguments.peak_rate,
-                      {key: value for table in arguments.set for key, value in table.items()})
+                      {key: value for table in arguments.set for key, value in table.items()},
+                      arguments.release_bin_directory.resolve())
     results = [run_scenario(name, options, arguments.keep) for name in names]
     if any(options.output_directory.iterdir()):
         print(f"Files are in {options.output_directory}")

@@ -48,6 +48,7 @@ class Cluster:
     def __init__(self, bin_directory: Path, directory: Path,
                  network: Network, settings: Json) -> None:
         self.bin_directory = bin_directory
+        self.program = bin_directory / "tandemkv"  # Of later nodes and commands.
         self.directory = directory
         self.network = network
         self.runtime_root = tempfile.TemporaryDirectory(prefix="tandemkv-faults-", dir="/dev/shm")
@@ -88,7 +89,7 @@ class Cluster:
             with self.get_path(node_id, "log").open("a") as log:
                 self.processes[node_id] = start_process([
                     *self.network.get_command_prefix(node_id),
-                    "env", *self.environments.get(node_id, []), f"{self.bin_directory}/tandemkv",
+                    "env", *self.environments.get(node_id, []), str(self.program),
                     "server", f"--config={self.config_path}", f"--node-id={node_id}",
                     f"--data-directory={self.get_path(node_id, 'data')}",
                     f"--runtime-directory={self.get_path(node_id, 'runtime')}"], log, log)
@@ -129,10 +130,15 @@ class Cluster:
             process.kill()
             process.wait()
 
-    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(
-            [f"{self.bin_directory}/tandemkv", *arguments, f"--config={self.config_path}"],
-            capture_output=True, text=True, timeout=RECOVERY_TIMEOUT_SECONDS)
+    def run_command(self, *arguments: str, timeout_seconds: float | None = RECOVERY_TIMEOUT_SECONDS
+                    ) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self.program, *arguments, f"--config={self.config_path}"],
+                              capture_output=True, text=True, timeout=timeout_seconds)
+
+    def export_backup(self, path: Path) -> list[Json]:
+        output = subprocess.check_output([self.program, "export", f"--backup={path}"],
+                                         stderr=subprocess.DEVNULL)
+        return [json.loads(line) for line in output.splitlines()]
 
     def get_output(self, *arguments: str) -> str:
         result = self.run_command(*arguments)

@@ -25,6 +25,7 @@ class Options:
     session_count: int
     peak_rate: int
     settings: Json
+    release_bin_directory: Path
 
 
 class Run:

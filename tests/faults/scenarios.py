@@ -14,6 +14,7 @@ from archive_scenario import run_archive_faults
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
 from datagram_scenarios import DATAGRAM_CLIENTS, run_blocked_datagrams, run_lossy_datagrams
 from gateway_failover import run_gateway_failover
+from growth_scenarios import make_growth_under_faults, run_growth
 from health_scenarios import (MANY_CLIENTS, make_cpu_shortage, make_hung_disk, run_flapping_node,
                               run_limited_links, run_saturated_loops, run_unreachable_leader)
 from interface_load import InterfaceLoad
@@ -37,9 +38,8 @@ STORAGE_CHURN = SMALL_CAPACITIES | {
     "expiry_step_cells": 64, "snapshot_chunk_bytes": "16KiB", "snapshot_bytes_per_second": "8MiB"}
 
 
-def repeat_faults(run: Run, faults: Sequence[Callable[[Run], None]]) -> None:
+def inject_faults(run: Run, load: Load, faults: Sequence[Callable[[Run], None]]) -> None:
     """Runs faults in turn for as long as the load lasts. Each undoes itself."""
-    load = run.start_load()
     run.figures["fault_count"] = 0
     for inject_fault in itertools.cycle(faults):
         time.sleep(run.random.uniform(0.1, 1))
@@ -48,6 +48,10 @@ def repeat_faults(run: Run, faults: Sequence[Callable[[Run], None]]) -> None:
         run.cluster.log_event(inject_fault.__name__)
         inject_fault(run)
         run.figures["fault_count"] += 1
+
+
+def repeat_faults(run: Run, faults: Sequence[Callable[[Run], None]]) -> None:
+    inject_faults(run, run.start_load(), faults)
     run.finish_load()
 
 
@@ -195,6 +199,18 @@ def make_fault_loop(faults: Sequence[Callable[[Run], None]]) -> Callable[[Run], 
         run.start_cluster()
         repeat_faults(run, run.random.sample(faults, len(faults)))
     return run_fault_loop
+
+
+def request_transfer(run: Run) -> None:
+    """The end of a split restores even leaders, and so may revoke the transfer."""
+    run.cluster.run_command("shard", "transfer", str(run.random.randrange(SHARD_COUNT)),
+                            str(run.random.choice(NODE_IDS)))
+
+
+def inject_mixed_faults(run: Run, load: Load) -> None:
+    faults = [request_transfer if fault is transfer_leadership else fault
+              for fault in PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS]
+    inject_faults(run, load, run.random.sample(faults, len(faults)))
 
 
 def make_interface_loop(faults: Sequence[Callable[[Run], None]]) -> Callable[[Run], None]:
@@ -471,6 +487,9 @@ SCENARIOS = {
     "mixed_faults": Scenario(
         make_fault_loop(PROCESS_FAULTS + DISK_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
         SMALL_CAPACITIES, True),
+    "growth": Scenario(run_growth, QUICK_LEADER_RETURN),
+    "growth_under_faults": Scenario(
+        make_growth_under_faults(inject_mixed_faults), SMALL_CAPACITIES, True),
     "client_interfaces": Scenario(
         make_interface_loop(PROCESS_FAULTS + TOTAL_FAULTS + NETWORK_FAULTS),
         SMALL_CAPACITIES, True),

@@ -2,4 +2,5 @@ import sys
 
 from cluster_fixtures import SOURCE_DIRECTORY
 
-sys.path += [str(SOURCE_DIRECTORY / "tests" / name) for name in ("gateway", "identity")]
+sys.path += [str(SOURCE_DIRECTORY / "tests" / name) for name in
+             ("gateway", "identity", "upgrade")]

@@ -18,9 +18,9 @@ std::string explain_excluded_sole_replica(bool is_exclusion_revocable) {
                                            .trust = Trust::Excluded,
                                            .voters = {node},
                                            .is_exclusion_revocable = is_exclusion_revocable}}});
-  ClusterMap map{.placement = {{node}}};
+  ClusterMap map{.placement = {{node}, {node}}};
   map.nodes.push_back({.id = node});
-  return merge_reports(map, reports).metadata_shard.problem;
+  return merge_reports(map, reports).shards.front().problem;
 }
 
 TEST(StatusAdviceTest, NamesVouchOnlyForSoleReplicaThatItCanRelease) {

@@ -233,3 +233,23 @@ def test_local_start_upgrades_one_of_two_sole_replica_nodes():
         cluster.program = NEW_PROGRAM
         cluster.restart_node(1)
         assert "0.3.3 (node 2), 0.4.0 (node 1)" in cluster.run_client_command("status")
+
+
+def test_splits_only_after_nodes_and_clients_have_been_upgraded(cluster):
+    assert "needs a complete upgrade" in cluster.get_error("shard", "split", "--to", 8)
+    old_environment = make_client_environment(RELEASE_DIRECTORY, RELEASE_DIRECTORY / "build")
+    accounts = [f"player:{index},bank:{index}" for index in range(6)]
+    with LoadProcess(old_environment, cluster.config_path, accounts,
+                     cluster.directory / "rounds") as load:
+        for node_id in (1, 2, 3):
+            restart_node(cluster, node_id)
+            cluster.wait_until_healthy()
+        wait_for_version(cluster, 4, [])
+        load.wait_for_rounds(5)
+        assert "upgrade them first" in cluster.get_error("shard", "split", "--to", 8)
+        load.finish_load()
+
+    cluster.run_client_command("shard", "split", "--to", "12")
+    with Client(cluster.config_path, default_timeout=30) as client:
+        for account, rounds in load.count_rounds().items():
+            check_account(client.open_session(), account, rounds, rounds)
