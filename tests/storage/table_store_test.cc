@@ -96,6 +96,35 @@ TEST_F(TableStoreTest, FiltersRuleOutMostAbsentRecordsAndNoStoredOne) {
   EXPECT_EQ(count_possible_records(""), record_count);
 }
 
+TEST_F(TableStoreTest, ScanThatSkipsAnotherShardYieldsAndKeepsItsChunk) {
+  reopen_store();
+  Pairs pairs;
+  for (const char* key : {"a{own}", "y{own}", "z{own}"}) {
+    pairs.emplace_back(make_record_prefix(key) + "field", "value");
+  }
+  const Pairs expected_pairs(pairs.begin(), pairs.begin() + 2);
+  for (int number = 0; number < 20000; ++number) {
+    pairs.emplace_back(make_record_prefix(fmt::format("m{{other}}{}", number)) + "field",
+                       std::string(150, 'x'));
+  }
+  write_pairs(pairs);
+  KeyRange range{pairs[0].first, pairs[2].first + '\0', {get_key_hash("own"), get_key_hash("own")}};
+  std::optional<ScanResult> result;
+  bool has_other_scan_ended = false;
+
+  const std::size_t max_bytes = encode_to_string(StorePair{pairs[0].first, "value"}).size() + 1;
+  store->scan_range(range, max_bytes, nullptr, [&](Result<ScanResult> scanned) {
+    EXPECT_TRUE(has_other_scan_ended);
+    result = std::move(*scanned);
+  });
+  store->scan_keys(get_prefix_range(pairs[0].first), 1,
+                   [&](const Result<ScanResult>&) { has_other_scan_ended = true; });
+  wait_until([&] { return result.has_value() && has_other_scan_ended; });
+
+  EXPECT_EQ(decode_pairs(result.value()), expected_pairs);
+  EXPECT_EQ(result.value().next_key, pairs[2].first);
+}
+
 TEST_F(TableStoreTest, SetsAsideStoreWhoseCatalogsAreBothDamaged) {
   overwrite_bytes("catalog.0", 10);
   flip_bit(find_file("catalog.1"), file_size(find_file("catalog.1")) - 1);

@@ -86,20 +86,21 @@ class TableStore final : public RecordStore {
   }
 
   void scan_keys(KeyRange range, std::size_t max_bytes, ScanCallback callback) override {
-    const auto read_pairs = [this, max_bytes](const KeyRange& keys) {
-      return read_keys(store_->files, *store_->catalog.get_groups(), keys, max_bytes);
+    const auto read_pairs = [this, max_bytes](const KeyRange& keys, ScanProgress& progress) {
+      return read_keys(store_->files, *store_->catalog.get_groups(), keys, max_bytes, &progress);
     };
-    submit_read(scan_worker_, std::move(range), read_pairs, std::move(callback));
+    submit_scan(std::move(range), read_pairs, std::move(callback));
   }
 
   void scan_range(KeyRange range, std::size_t max_bytes,
                   std::shared_ptr<const StoreSnapshot> snapshot, ScanCallback callback) override {
-    const auto read_pairs = [this, snapshot = std::move(snapshot),
-                             max_bytes](const KeyRange& keys) {
+    const auto read_pairs = [this, snapshot = std::move(snapshot), max_bytes](
+                                const KeyRange& keys, ScanProgress& progress) {
       return read_range(store_->files, *store_->catalog.get_groups(),
-                        static_cast<const TableSnapshot*>(snapshot.get()), keys, max_bytes);
+                        static_cast<const TableSnapshot*>(snapshot.get()), keys, max_bytes,
+                        &progress);
     };
-    submit_read(scan_worker_, std::move(range), read_pairs, std::move(callback));
+    submit_scan(std::move(range), read_pairs, std::move(callback));
   }
 
   void set_urgent(bool is_urgent) override { write_threads_->set_urgent(is_urgent); }
@@ -173,6 +174,24 @@ class TableStore final : public RecordStore {
         callback();
       }
     });
+  }
+
+  using ScanStep = std::function<Result<ScanResult>(const KeyRange&, ScanProgress&)>;
+
+  // A paused scan continues behind the others that wait.
+  void submit_scan(KeyRange range, const ScanStep& read_pairs, ScanCallback callback,
+                   ByteBuffer earlier_pairs = {}) {
+    const auto progress = std::make_shared<ScanProgress>(ScanProgress{std::move(earlier_pairs)});
+    submit_read<ScanResult>(
+        scan_worker_, range, [=](const KeyRange& keys) { return read_pairs(keys, *progress); },
+        [=, this, callback = std::move(callback)](Result<ScanResult> result) {
+          if (progress->is_paused) {
+            submit_scan({std::move(result->next_key), range.end, range.hashes}, read_pairs,
+                        callback, std::move(result->pairs));
+          } else {
+            callback(std::move(result));
+          }
+        });
   }
 
   // Runs read_keys in pool and passes its result to callback on the event loop.

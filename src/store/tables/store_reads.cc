@@ -28,16 +28,30 @@ bool has_very_large_value(const RunCursor& entry) {
 
 Result<ScanResult> read_pairs(StoreFiles& files, const GroupList& groups,
                               const ReadOptions& options, std::size_t max_bytes,
-                              std::size_t max_pair_count, bool needs_values = true) {
+                              std::size_t max_pair_count, bool needs_values = true,
+                              ScanProgress* progress = nullptr) {
   std::unique_lock large_read_lock(files.large_read_mutex, std::defer_lock);
   ScanResult result;
+  if (progress != nullptr) {
+    result.pairs = std::exchange(*progress, {}).pairs;
+  }
+  std::size_t skipped_bytes = 0;
   ValueReader values(files, options.access);
   for (auto group = seek_group(groups, options.begin);
        group != groups.end() && (*group)->prefix < options.end; ++group) {
     MergingCursor cursor(files, (*group)->runs, options);
     for (; const RunCursor* entry = cursor.get_entry(); cursor.advance_entry()) {
-      if (entry->get_payload().empty() || (*group)->deleted_hashes.has_key(entry->get_key()) ||
+      if (entry->get_payload().empty()) {
+        continue;
+      }
+      if ((*group)->deleted_hashes.has_key(entry->get_key()) ||
           !has_stored_hash(options.hashes, entry->get_key())) {
+        if (progress != nullptr && skipped_bytes >= ScanProgress::max_skipped_bytes) {
+          progress->is_paused = true;
+          result.next_key = entry->get_key();
+          return result;
+        }
+        skipped_bytes += entry->get_key().size() + entry->get_payload().size();
         continue;
       }
       if (max_pair_count-- == 0 ||
@@ -143,21 +157,21 @@ bool may_have_record(StoreFiles& files, const GroupList& groups, std::string_vie
 
 Result<ScanResult> read_range(StoreFiles& files, const GroupList& groups,
                               const TableSnapshot* snapshot, const KeyRange& range,
-                              std::size_t max_bytes) {
+                              std::size_t max_bytes, ScanProgress* progress) {
   return read_pairs(files, snapshot != nullptr ? snapshot->groups : groups,
                     {.begin = range.begin,
                      .end = range.end,
                      .readahead_bytes = std::min(max_bytes, max_transfer_bytes),
                      .access = {snapshot != nullptr ? &files.snapshot_index_cache : nullptr},
                      .hashes = range.hashes},
-                    max_bytes, SIZE_MAX);
+                    max_bytes, SIZE_MAX, /*needs_values=*/true, progress);
 }
 
 Result<ScanResult> read_keys(StoreFiles& files, const GroupList& groups, const KeyRange& range,
-                             std::size_t max_bytes) {
+                             std::size_t max_bytes, ScanProgress* progress) {
   return read_pairs(files, groups,
                     {range.begin, range.end, std::nullopt, load_readahead_bytes, {}, range.hashes},
-                    max_bytes, SIZE_MAX, /*needs_values=*/false);
+                    max_bytes, SIZE_MAX, /*needs_values=*/false, progress);
 }
 
 Result<std::string> read_newest_value(StoreFiles& files, const GroupList& groups,

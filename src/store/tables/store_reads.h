@@ -21,6 +21,17 @@ struct TableSnapshot final : StoreSnapshot {
   GroupList groups;
 };
 
+// A filter of hashes can skip gigabytes, while other scans wait for the thread. So a scan pauses
+// after this many skipped bytes, and continues in a later call with the same final result: replicas
+// compare their chunks, whose ends must not depend on the cells of another shard.
+struct ScanProgress {
+  static constexpr std::size_t max_skipped_bytes = mebibyte;
+
+  ByteBuffer pairs;  // Of the earlier calls.
+  // Set by a call. The next one then starts at the result's next_key, and gets its pairs.
+  bool is_paused = false;
+};
+
 // As RecordStore::load_cells.
 Result<ScanResult> read_cells(StoreFiles& files, const GroupList& groups, const KeyRange& range,
                               std::size_t max_pair_count);
@@ -31,11 +42,11 @@ bool may_have_record(StoreFiles& files, const GroupList& groups, std::string_vie
 // As RecordStore::scan_range. It reads groups if snapshot is null.
 Result<ScanResult> read_range(StoreFiles& files, const GroupList& groups,
                               const TableSnapshot* snapshot, const KeyRange& range,
-                              std::size_t max_bytes);
+                              std::size_t max_bytes, ScanProgress* progress = nullptr);
 
 // As RecordStore::scan_keys.
 Result<ScanResult> read_keys(StoreFiles& files, const GroupList& groups, const KeyRange& range,
-                             std::size_t max_bytes);
+                             std::size_t max_bytes, ScanProgress* progress = nullptr);
 
 // Returns an empty string if key is absent. Reads no table that is older than its value.
 Result<std::string> read_newest_value(StoreFiles& files, const GroupList& groups,
