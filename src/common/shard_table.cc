@@ -19,6 +19,17 @@ ShardTable::ShardTable(std::uint32_t founding_count) : founding_count_(founding_
     initial_ranges_.push_back(range);
   }
   initial_ranges_.emplace_back();  // Of the metadata shard.
+  index_buckets();
+}
+
+void ShardTable::index_buckets() {
+  std::uint32_t index = 0;
+  for (std::uint64_t bucket = 0; bucket < bucket_starts_.size(); ++bucket) {
+    while (index + 1 < starts_.size() && starts_[index + 1].first_hash <= bucket << bucket_shift) {
+      ++index;
+    }
+    bucket_starts_[bucket] = index;
+  }
 }
 
 std::vector<ShardId> ShardTable::list_data_shards() const {
@@ -41,7 +52,16 @@ std::vector<ShardId> ShardTable::list_prefix_shards(std::string_view key_prefix)
 }
 
 std::size_t ShardTable::find_start_index(KeyHash hash) const {
-  return std::ranges::upper_bound(starts_, hash, {}, &RangeStart::first_hash) - starts_.begin() - 1;
+  const std::size_t bucket = hash >> bucket_shift;
+  std::size_t index = bucket_starts_[bucket];
+  // At least one step, so that most buckets take the same branches.
+  std::size_t count = bucket_starts_[bucket + 1] - index + 1;
+  do {
+    const std::size_t half = count / 2;
+    index += starts_[index + half].first_hash <= hash ? half : 0;
+    count -= half;
+  } while (count > 1);
+  return index;
 }
 
 HashRange ShardTable::get_range(ShardId shard) const {
@@ -109,6 +129,7 @@ std::optional<ShardId> ShardTable::add_split(KeyHash first_hash) {
   parents_.push_back(starts_[index].shard);
   starts_.insert(starts_.begin() + static_cast<std::ptrdiff_t>(index) + 1, {first_hash, child});
   split_hashes_.push_back(first_hash);
+  index_buckets();
   return child;
 }
 

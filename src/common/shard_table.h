@@ -7,6 +7,7 @@
 // one at a time, so of two tables of a cluster, one has a prefix of the other's splits.
 // journal/operations/shard-split.md has the design.
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -97,12 +98,19 @@ class ShardTable {
     ShardId shard{};
   };
 
+  static constexpr int bucket_bits = 8;
+  static constexpr int bucket_shift = 32 - bucket_bits;
+
   [[nodiscard]] std::size_t find_start_index(KeyHash hash) const;
+  void index_buckets();
 
   std::uint32_t founding_count_;
   std::vector<KeyHash> split_hashes_;
-  std::vector<ShardId> parents_;           // In the same order.
-  std::vector<RangeStart> starts_;         // Sorted by first_hash. The first is 0.
+  std::vector<ShardId> parents_;    // In the same order.
+  std::vector<RangeStart> starts_;  // Sorted by first_hash. The first is 0.
+  // By the upper bits of a hash: the index in starts_ of the lowest such hash. One more item has
+  // the last index. A search of all of starts_ would mispredict several branches for each key.
+  std::array<std::uint32_t, (1 << bucket_bits) + 1> bucket_starts_{};
   std::vector<HashRange> initial_ranges_;  // By shard.
 };
 
