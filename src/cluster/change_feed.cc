@@ -65,8 +65,10 @@ NodeId ChangeFeed::choose_source(ShardFeed& shard, const std::vector<NodeId>& re
     return choose_source(shard, replicas);
   }
   COVER_BRANCH("Y3_gap_reported");
-  const auto [node, gap] = *std::ranges::min_element(
+  auto [node, gap] = *std::ranges::min_element(
       shard.gaps, {}, [](const auto& item) { return item.second.end_index; });
+  // Another replica may have supplied its first entries, and with them a split.
+  gap.first_index = std::max(gap.first_index, shard.cursor.next_index);
   if (gap.end_time_ms == 0 || gap.end_time_ms >= filter_.start_time_ms) {
     handle_gap_(shard.cursor.shard, gap);
   }

@@ -116,5 +116,23 @@ TEST(ChangeFeedTest, ReportsGapIfNoReachableReplicaHasEntry) {
   expect_line_in_every_order(Answer::Withheld, Answer::Gap, "gap", accept_every_order);
 }
 
+TEST(ChangeFeedTest, GapOmitsEntriesThatAnotherReplicaHasSupplied) {
+  std::vector<LogIndex> first_indexes;
+  ChangeFeed feed(
+      {}, {{ShardId{0}, 1}}, /*follows_log=*/true, [](const LoggedWrite& /*write*/) {},
+      [&](ShardId /*shard*/, const HistoryGap& gap) { first_indexes.push_back(gap.first_index); });
+  for (int round = 0; round < 3 * max_event_round; ++round) {
+    for (const auto& [node, query] : feed.make_queries({{NodeId{1}, NodeId{2}, NodeId{3}}})) {
+      ShardProgress progress{.cursor = query.cursors.at(0), .commit_index = 20};
+      if (LogIndex& index = progress.cursor.next_index; index < 10) {
+        index = node == NodeId{1} ? index : disputed_index;
+        progress.gap = {index, node == NodeId{1} ? 10U : 11U};
+      }
+      feed.handle_reply(node, encode_to_string(ChangePage{{progress}}));
+    }
+  }
+  EXPECT_THAT(first_indexes, ElementsAre(disputed_index));
+}
+
 }  // namespace
 }  // namespace tandemkv
