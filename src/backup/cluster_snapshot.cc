@@ -25,6 +25,24 @@ Position parse_position(const nlohmann::json& item) { return {item.at("term"), i
 
 }  // namespace
 
+// A child without a marker would be missing from the cut. One whose parent's marker precedes their
+// split would have its keys twice.
+Status check_cover(const ShardTable& table,
+                   const std::map<ShardId, ClusterSnapshot::ShardSnapshot>& snapshots) {
+  for (const ShardId shard : table.list_data_shards()) {
+    const auto snapshot = snapshots.find(shard);
+    if (snapshot == snapshots.end()) {
+      return make_error(ErrorCode::Unavailable,
+                        "shard {} has no leader, or an election has preceded the cut", shard);
+    }
+    if (std::min(snapshot->second.last_hash, table.get_initial_range(shard).last) !=
+        table.get_range(shard).last) {
+      return make_error(ErrorCode::Unavailable, "shard {} has split during the cut", shard);
+    }
+  }
+  return {};
+}
+
 ClusterSnapshot::~ClusterSnapshot() {
   if (!is_shared_) {
     release_snapshots();
@@ -145,24 +163,8 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool
   }
   shard_table_ = ShardTable(admin_.get_config().shard_count);
   shard_table_.add_splits(marked_splits_);
-  return check_cover();
-}
-
-// SP9. A child without a marker would be missing from the cut. One whose parent's marker precedes
-// their split would have its keys twice.
-Status ClusterSnapshot::check_cover() const {
-  for (const ShardId shard : shard_table_.list_data_shards()) {
-    const auto snapshot = shards_.find(shard);
-    if (snapshot == shards_.end()) {
-      return make_node_error(
-          fmt::format("shard {} has no leader, or an election has preceded the cut", shard));
-    }
-    if (std::min(snapshot->second.last_hash, shard_table_.get_initial_range(shard).last) !=
-        shard_table_.get_range(shard).last) {
-      return make_node_error(fmt::format("shard {} has split during the cut", shard));
-    }
-  }
-  return {};
+  const Status status = check_cover(shard_table_, shards_);
+  return status.is_ok() ? status : make_node_error(status.message);
 }
 
 Status ClusterSnapshot::plan_cut(const Leaders& leaders) {

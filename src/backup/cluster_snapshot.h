@@ -97,7 +97,6 @@ class ClusterSnapshot {
 
   Status repeat_marking(const std::vector<ShardId>& shards, bool is_cut);
   Status attempt_marking(const std::vector<ShardId>& shards, bool is_cut);
-  [[nodiscard]] Status check_cover() const;
   // Chooses a new label.
   Leaders prepare_nodes();
   // Returns once no request with the cut's epoch would wait (E7).
@@ -135,5 +134,9 @@ class ClusterSnapshot {
   std::int64_t cut_time_ms_ = 0;
   bool is_cut_time_precise_ = false;
 };
+
+// SP9: fails unless snapshots has each data shard of table, with its range in table.
+Status check_cover(const ShardTable& table,
+                   const std::map<ShardId, ClusterSnapshot::ShardSnapshot>& snapshots);
 
 }  // namespace tandemkv
