@@ -156,6 +156,7 @@ With that, and with [failures in one round trip](leading-failures.md), on an idl
 
 The recipes cost 1.06 to 1.09 times the CPU time, and 1.05 to 1.06 times the packets. The medians of a purchase, a trade and a claim are 1.60, 1.62 and 1.76 ms, so a keyed trade has no syncs in series.
 The remaining gap in the p99 is in every step, the causal ones too. The loops are 5% busier, and the store's batches cost 2.2 µs per operation instead of 1.4. So the recipes will miss the limits at a lower rate than `peak.toml`.
+On 50 nodes with 200 clients at 10,000/s, in one run of 10 s each on a busy machine, they cost 507 against 487 µs (1.04 times), and 10.11 against 9.19 packets (1.100 times).
 
 ## Keys at volume
 

@@ -67,6 +67,8 @@ Before is `b1efcafe`, so the rows also include other changes, X8 among them. Aft
 | `drop`, 2,000/s: p50; p99 | 15.1; 24.6 ms | 5.6; 12.2 ms |
 
 So `pay_two` misses one payment per two nominal round trips, 333/s, by 1.5% on real processes. The relay and the nodes' processing add to each of the three trips of a lock; that time was not measured separately.
+Later runs on a busier machine did not settle it. Three of 4 s completed 360 to 362/s with 350/s offered, one of them with 6 failures. Four of 6 s, minutes later, completed only 277 to 329/s of 340/s.
+In that series, `pay_one` and `add_two` completed 7,482 and 8,608/s. It is not known whether the machine or the longer overload of the sessions' queues caused that.
 
 ## What was removed, and what was not
 

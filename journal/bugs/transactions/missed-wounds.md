@@ -22,6 +22,15 @@ Found by timing transactions on random sets of hot records against release 0.3.3
 | 1 and 2 | 6,141; 39 | 2,314; 16 | 3,217; 15 | 760; 265 | 3,742; 97 |
 | All | 7,073; 6.5 | 2,314; 16 | 3,244; 14 | 760; 265 | 3,809; 99 |
 
+Real programs on a busy machine, in three alternating runs of 2.5 s with 24 Python threads, per second:
+
+| Program | 2 of 8 | 4 of 8 | 6 of 30 | 3 of 3 |
+|---|---|---|---|---|
+| 0.3.3 | 6,244, 7,070, 4,971 | 1,350, 1,381, 1,214 | 1,781, 1,724, 1,574 | 1,340, 1,277, 1,391 |
+| With the fixes | 6,685, 6,055, 6,779 | 1,808, 1,531, 1,870 | 1,958, 1,843, 2,262 | 3,812, 2,461, 3,785 |
+
+The p99 on 2 of 8 was 8 to 9 ms, against 11 to 19 ms.
+
 **Wrong guess.** We first blamed T12's early notice, after which a transaction locks out of the shards' order. With fix 1, giving it only behind a holder that shares another shard reached 7,291/s on 2 of 8, but `trade` fell to 2,892/s and `pay_guilds` to 532/s.
 Giving it also in a queue of 16 restored those two, but 2 of 8 with 100 players fell from 6,023/s to 4,993/s. Both only made cycles rarer, and neither was merged. Removing the limit of the waits showed the real cause: the p99 became 787 ms, which is T4's timeout.
 
