@@ -71,6 +71,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     harness.add_cluster_options(parser)
     parser.add_argument("--accounts", type=int, default=240000, help="of 31 KB each")
+    parser.add_argument("--rate", type=int, default=9000, help="operations per second")
     parser.add_argument("--splits", type=int, default=1)
     parser.add_argument("--rest-seconds", type=int, default=30, help="after the load and the moves")
     parser.add_argument("--move", action="store_true", help="then moves the shards apart")
@@ -78,9 +79,10 @@ def main() -> int:
     options, benchmark_arguments = parser.parse_known_args()
     with harness.start_cluster(options) as cluster:
         command = [*cluster.get_benchmark_command(), "--workload",
-                   harness.WORKLOAD_DIRECTORY / "deployment.toml", "--sessions=5000", "--rate=9000",
-                   "--set=warmup_seconds=2", "--set=client_count=100", "--run-id=split",
-                   f"--set=player.account_count={options.accounts}", *benchmark_arguments]
+                   harness.WORKLOAD_DIRECTORY / "deployment.toml", "--sessions=5000",
+                   f"--rate={options.rate}", "--set=warmup_seconds=2", "--set=client_count=100",
+                   "--run-id=split", f"--set=player.account_count={options.accounts}",
+                   *benchmark_arguments]
         harness.run_command([*command, "--stages=load"])
         time.sleep(options.rest_seconds)
         print("store GB by node before:", list_store_gigabytes(cluster), flush=True)

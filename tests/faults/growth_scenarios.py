@@ -14,7 +14,7 @@ from run import PEAK_WORKLOAD, Run
 FINAL_SHARD_COUNT = 64
 SPLIT_ARGUMENTS = ("shard", "split", f"--to={FINAL_SHARD_COUNT}", "--timeout=30")
 # Every final shard has some of them, so a backup without one of the shards lacks these.
-WITNESS_KEYS = [f"growth:{index}" for index in range(600)]
+IMPORTED_KEYS = [f"growth:{index}" for index in range(600)]
 
 
 def create_with_previous_release(run: Run) -> None:
@@ -23,6 +23,10 @@ def create_with_previous_release(run: Run) -> None:
     require_condition(program.exists(), f"{program} is missing; run `make previous-release`")
     cluster.program = program
     run.start_cluster()
+    records_path = cluster.directory / "records.jsonl"
+    records_path.write_text("".join(
+        json.dumps({"key": key, "fields": {"name": key}}) + "\n" for key in IMPORTED_KEYS))
+    cluster.get_output("import", str(records_path))
     cluster.program = cluster.bin_directory / "tandemkv"
 
 
@@ -68,7 +72,7 @@ def repeat_backups(cluster: Cluster, stop_event: threading.Event) -> int:
         if cluster.run_command("backup", str(path)).returncode == 0:
             keys = [record["key"] for record in cluster.export_backup(path)]
             require_condition(
-                sorted(key for key in keys if key.startswith("growth:")) == sorted(WITNESS_KEYS),
+                sorted(key for key in keys if key.startswith("growth:")) == sorted(IMPORTED_KEYS),
                 f"{path} lacks or repeats a record")
             backup_count += 1
         path.unlink(missing_ok=True)
@@ -79,10 +83,6 @@ def make_growth_under_faults(repeat_faults: Callable[[Run, Load], None]) -> Call
     def run_growth_under_faults(run: Run) -> None:
         cluster = run.cluster
         create_with_previous_release(run)
-        records_path = cluster.directory / "records.jsonl"
-        records_path.write_text("".join(
-            json.dumps({"key": key, "fields": {"name": key}}) + "\n" for key in WITNESS_KEYS))
-        cluster.get_output("import", str(records_path))
         upgrade_nodes(cluster)
         load = run.start_load(max(run.options.duration_seconds, 180))
         stop_event = threading.Event()
