@@ -72,16 +72,16 @@ Cells are sorted by key, so the halves interleave in every table. `KeyRange` has
 
 | Alternative | Counterexample | Mutation |
 |---|---|---|
-| Retry at the child under a new id | The parent executed the purchase, and its reply was lost | |
+| Retry at the child under a new id | The parent executed the purchase, and its reply was lost | `SP4_repeat_uncertain_write_at_child` |
 | Answer `Moved` before the commit | A failover loses the split, and replays the refused write | `SP4_refuse_before_commit` |
 | Replay a record of an upper key | The parent writes a cell of the child | `SP4_replay_moved_key` |
 | Let the map switch the owner | A leader with an old map writes beside the child | `SP4_execute_moved_key` |
-| Copy locks to the child | The parent confirms a release (T4) while the child still has the lock, so half of a trade aborts | |
+| Copy locks to the child | The parent confirms a release (T4) while the child still has the lock, so half of a trade aborts | `SP2_copy_locks_to_child` |
 | Inherit the parent's trust | A restored disk repeats the split, and votes twice in one term | |
 | Start the child before the write-back | The parent's checkpoint or recovery overwrites the child's newer cell | |
 | Store the parent's metadata alone | A crash loses the child | `SP5_omit_child_metadata` |
 | Delete the parent's earlier generations | They have the child's cells | `SP5_delete_shared_generation` |
-| Keep one `last_key` in a cursor | The child has keys before it that the parent's pages did not list, or lists others twice | |
+| Keep one `last_key` in a cursor | The child has keys before it that the parent's pages did not list, or lists others twice | `SP9_keep_one_last_key` |
 
 ## What the first design had wrong
 

@@ -63,4 +63,4 @@ The reported gap now starts at the cursor.
 
 ## Not tested
 
-No test fails without the gateway's validation of a divided preview, or without the loader's drain. Both need a split between two requests of one command.
+No test is certain to fail without the loader's drain, or without a rollback's second reading of the versions. Both need a new table between two requests of one command.

@@ -264,17 +264,22 @@ Status LocalCluster::wait_until_serving(Duration timeout) const {
     return client.get_status();
   }
   const auto deadline = SteadyClock::now() + timeout;
-  for (const std::string& key : ShardTable(client->get_shard_count()).make_key_per_shard()) {
-    while (true) {
-      const Reply reply = client->open_session().execute_request(Request().get_size(key, "field"));
-      if (reply.is_ok()) {
-        break;
+  // The client learns the splits from its first requests.
+  for (std::uint32_t count = 0; count != client->get_shard_count();) {
+    count = client->get_shard_count();
+    for (const std::string& key : get_shard_table(*client).make_key_per_shard()) {
+      while (!key.empty()) {  // The metadata shard has none.
+        const Reply reply =
+            client->open_session().execute_request(Request().get_size(key, "field"));
+        if (reply.is_ok()) {
+          break;
+        }
+        if (SteadyClock::now() >= deadline) {
+          return make_error(reply.status.code, "shard {} does not serve: {}",
+                            client->get_shard(key), reply.status.message);
+        }
+        std::this_thread::sleep_for(retry_delay);
       }
-      if (SteadyClock::now() >= deadline) {
-        return make_error(reply.status.code, "shard {} does not serve: {}", client->get_shard(key),
-                          reply.status.message);
-      }
-      std::this_thread::sleep_for(retry_delay);
     }
   }
   return {};
