@@ -43,6 +43,17 @@ The second socket is in no epoll set, and no other core writes to it. It is boun
 
 None changes when an entry is replicated, so failover times and the lost causal writes stay the same. A client that sends a node one request a second gains nothing from the second change.
 
+The nodes' datagrams per operation fell from 1.44 to 1.35 with `peak.toml`, and from 1.59 to 1.43 with `peak_recipes.toml`. With the second socket, the time in UDP's system calls fell by 7% and 9%
+([the runs](../measurement/where-the-time-goes.md#the-dense-shape-on-one-machine-near-saturation)). The notices and discards alone gave 1.36 in one run of `peak.toml`; the three were not timed apart.
+In one cluster with both builds, the second socket lowered the ratio of sending to receiving time by 3%, which is within the nodes' spread.
+
+Between the nodes, 150,000 operations/s take 16,000 packets/s: 8,400 with entries, of which 5,000 are the batch windows', 3,400 replies, 2,700 ACKs and 1,000 window replies. Only the last are avoidable, for an estimated 0.1 µs per operation.
+
+## With TLS
+
+One profile, disturbed by compilers, had about 2.5 µs per operation more. 1.6 were in libcrypto, and 0.25 a cache miss on the stream's keys, which are now prefetched; that was not timed again.
+Each second, `Credentials` also starts a thread that inherits the loop's core, and runs for about 0.3 ms. Whether that explains the longer p99 with TLS is not known.
+
 ## Not built
 
 | Option | Estimated gain, µs per operation | Why not |
