@@ -12,7 +12,7 @@ from pathlib import Path
 
 import harness
 import monitored_cluster
-from machine_counters import Counters, subtract_counters
+from machine_counters import subtract_counters
 
 MEBIBYTE = 1024 * 1024
 
@@ -23,7 +23,7 @@ def count_file_bytes(directory: Path) -> int:
     return int(output.split()[0])
 
 
-def read_sizes(cluster: harness.LocalCluster) -> Counters:
+def read_sizes(cluster: harness.LocalCluster) -> dict[str, float]:
     sizes = []
     for node_id in monitored_cluster.list_running_nodes(cluster):
         status = Path(f"/proc/{cluster.get_process_id(node_id)}/status").read_text()
