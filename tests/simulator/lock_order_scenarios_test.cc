@@ -214,6 +214,46 @@ TEST_F(LockOrderScenario, OlderOutwaitsYoungerThatIsSlowButWaitsForNoLock) {
   EXPECT_EQ(*abort_counts[0] + *abort_counts[1], 0);
 }
 
+// The record's holder is younger, so only the oldest trade in the queue can make the part yield.
+TEST_F(LockOrderScenario, WoundedPartYieldsToOlderPartInItsQueue) {
+  start_sessions();
+  SimulatedClient* const holder_client = open_session().client;
+  const TestSession holder{holder_client, holder_client->open_unrecorded_session()};
+  const std::array abort_counts = {count_aborts(older_), count_aborts(younger_)};
+  // In the order of their removal: both trades join the queue, and then the older one wounds.
+  const std::array filters = {stall_parts(older_, first_shard), stall_parts(younger_, first_shard),
+                              stall_parts(older_, second_shard)};
+  const FilterId holder_filter = stall_parts(holder, ShardId{2});
+  // Every prepare is queued. A rewritten frame passes no later filter, so this one is the last.
+  rewrite_messages<ClientRequest>([](ClientRequest& request) {
+    request.waits_for_lock = true;
+    request.max_lock_wait_ms = max_leader_wait_ms;
+    request.view = {};
+    return request.kind == RequestKind::Prepare;
+  });
+  const PendingReply older_reply = submit_request(older_, make_trade());
+  run_for(10ms);
+  const PendingReply younger_reply = submit_request(younger_, make_trade());
+  run_for(10ms);
+  const PendingReply holder_reply = submit_request(
+      holder,
+      Request().increment_field(get_key(), "count", 1).set_field(get_key(ShardId{2}), "a", "1"));
+  for (const FilterId filter : filters) {
+    run_for(10ms);
+    ASSERT_EQ(*abort_counts[1], 0);
+    get_network().remove_filter(filter);
+  }
+  run_for(10ms);
+
+  EXPECT_FALSE(holder_reply->has_value());
+  EXPECT_GT(*abort_counts[1], 0);
+  get_network().remove_filter(holder_filter);
+  EXPECT_EQ(wait_for_reply(holder_reply).results.at(0).value, "1");
+  EXPECT_EQ(wait_for_reply(older_reply).results.at(0).value, "2");
+  EXPECT_EQ(wait_for_reply(younger_reply).results.at(0).value, "3");
+  EXPECT_EQ(*abort_counts[0], 0);
+}
+
 TEST_F(LockOrderScenario, TransactionsOfClientWithLateClockStarveNoWrite) {
   start_sessions();
   for (const SimulatedNode& node : cluster_->get_nodes()) {
