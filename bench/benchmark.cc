@@ -31,6 +31,16 @@ constexpr double history_cost_factor = 3;
 // Covers the last worker's requests.
 constexpr std::chrono::seconds common_start_delay(2);
 
+using FileStream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+FileStream open_failure_log(const std::filesystem::path& path) {
+  FileStream stream(path.empty() ? nullptr : std::fopen(path.c_str(), "we"), std::fclose);
+  if (!path.empty() && !stream) {
+    throw fmt::system_error(errno, "cannot create --failure-log {}", path.string());
+  }
+  return stream;
+}
+
 class Worker {
  public:
   Worker(const BenchmarkOptions& options, Target& target)
@@ -40,6 +50,7 @@ class Worker {
                                        : options.run_id),
         workload_(load_workload(options.workload_path, options.overrides)),
         key_space_(workload_, run_id_, target.get_shard_count()),
+        failure_log_(open_failure_log(options.failure_log_path)),
         context_{workload_,
                  key_space_,
                  std::bind_front(&Worker::open_backend, this),
@@ -47,7 +58,8 @@ class Worker {
                  !options.skips_witnesses,
                  std::chrono::microseconds(options.spin_us),
                  std::chrono::microseconds(options.batch_interval_us),
-                 std::chrono::seconds(options.recovery_timeout_seconds)},
+                 std::chrono::seconds(options.recovery_timeout_seconds),
+                 failure_log_.get()},
         thread_count_(options.thread_count.value_or(choose_thread_count())) {}
 
   RunResult run_stages() {
@@ -250,6 +262,8 @@ class Worker {
       start_time = get_coordinator().agree_on_time(
           make_stage_key("start"),
           system_clock::now() + get_coordinator().get_poll_interval() + common_start_delay);
+      fmt::print(stderr, "the warm-up starts at Unix time {:.3f}\n",
+                 duration<double>(start_time.time_since_epoch()).count());
     }
     return steady_clock::now() + (start_time - system_clock::now());
   }
@@ -288,7 +302,9 @@ class Worker {
       return skip_load(lateness);
     }
     std::future<RunResult> monitor = std::async(std::launch::async, [&] {
-      return monitor_run(workload_, target_, options_.worker_index == 0, window_start);
+      return monitor_run(workload_, target_,
+                         options_.worker_index == 0 && !options_.skips_admin_commands,
+                         window_start);
     });
     RunResult result = merge_threads([&](Partition, std::size_t thread_index) {
       if (const Status status =
@@ -342,6 +358,7 @@ class Worker {
   std::string run_id_;
   Workload workload_;
   KeySpace key_space_;
+  FileStream failure_log_;
   RunContext context_;
   std::uint64_t thread_count_;
   std::optional<HistoryFile> history_;

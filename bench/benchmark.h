@@ -23,6 +23,7 @@ struct BenchmarkOptions {
   std::int64_t spin_us = 100;
   std::int64_t batch_interval_us = ClientOptions().batch_interval.count();
   bool skips_witnesses = false;
+  bool skips_admin_commands = false;
   bool measures_idle_round_trip = false;
   std::int64_t recovery_timeout_seconds = 60;
 
@@ -38,6 +39,7 @@ struct BenchmarkOptions {
   std::vector<std::uint32_t> history_shards;
   std::int64_t history_clock_error_ms = 0;
   std::filesystem::path result_path;
+  std::filesystem::path failure_log_path;
 };
 
 // Runs this worker's stages. Returns the merged result of all workers if this worker reports, and

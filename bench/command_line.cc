@@ -45,12 +45,16 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
       ->check(CLI::Range(0, 10000))
       ->capture_default_str();
   app.add_flag("--no-witnesses", options.skips_witnesses, "Strong writes wait for their commit");
+  app.add_flag("--no-admin", options.skips_admin_commands,
+               "Neither samples nor throttles the nodes, which takes a connection to each");
   app.add_flag("--idle-round-trip", options.measures_idle_round_trip,
                "Measures the round trip of a causal read before the run");
   app.add_option("--recovery-timeout", options.recovery_timeout_seconds,
                  "Seconds that the load and the audit wait for an unavailable shard")
       ->check(CLI::Range(1, 86400))
       ->capture_default_str();
+  app.add_option("--failure-log", options.failure_log_path,
+                 "Writes a JSON line for each failed operation");
 }
 
 void add_worker_options(CLI::App& app, BenchmarkOptions& options) {

@@ -6,6 +6,7 @@
 
 #include "common/keys.h"
 #include "common/shard_table.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -89,6 +90,15 @@ RecordReference KeySpace::get_account(std::uint64_t ordinal) const {
   const std::size_t set_index = workload_.account_set_index.value();
   return {set_index,
           (run_hash_ + ordinal * stride) % workload_.record_sets[set_index].record_count};
+}
+
+std::string KeySpace::make_idempotency_key(std::uint64_t number) const {
+  std::string key = std::to_string(number);
+  while (workload_.reserved_shard &&
+         get_shard(make_idempotency_record_key(key)) == *workload_.reserved_shard) {
+    key += '+';
+  }
+  return key;
 }
 
 std::string KeySpace::make_drop_item_field(std::size_t set_index,

@@ -35,6 +35,8 @@ class KeySpace {
   // A run visits the accounts in an order of its own. The ordinal of a session's first account is
   // the session's index, and the ordinals of the logins follow those.
   [[nodiscard]] RecordReference get_account(std::uint64_t ordinal) const;
+  // Its record is not on the reserved shard.
+  [[nodiscard]] std::string make_idempotency_key(std::uint64_t number) const;
   // The inventory field of the item from a drop record.
   [[nodiscard]] std::string make_drop_item_field(std::size_t set_index,
                                                  std::uint64_t record_index) const;

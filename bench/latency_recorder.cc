@@ -43,8 +43,11 @@ bool is_conflict_free(std::span<const Step> steps, std::size_t step_index) {
 }  // namespace
 
 LatencyRecorder::LatencyRecorder(const Workload& workload, std::uint32_t shard_count,
-                                 RunResult& result)
-    : workload_(workload), result_(result), shard_states_(shard_count, {0, never, 0}) {
+                                 RunResult& result, std::FILE* failure_log)
+    : workload_(workload),
+      result_(result),
+      failure_log_(failure_log),
+      shard_states_(shard_count, {0, never, 0}) {
   for (const Action& action : workload.actions) {
     max_step_count_ = std::max(max_step_count_, action.steps.size());
   }
@@ -122,7 +125,24 @@ void LatencyRecorder::record_reply(const ActionState& action, const Reply& reply
     if (error.count++ == 0) {
       error.example = reply.status.message;
     }
+    if (failure_log_ != nullptr) {
+      log_failure(action, reply.status, time);
+    }
   }
+}
+
+void LatencyRecorder::log_failure(const ActionState& action, const Status& status,
+                                  double time) const {
+  const nlohmann::json line = {
+      {"scheduled_seconds", action.scheduled_time},
+      {"time_seconds", time},
+      {"group", action.bound.group->name},
+      {"path", get_path_name(action)},
+      {"shard", action.is_sent ? nlohmann::json(action.bound.shard) : nlohmann::json()},
+      {"code", get_error_name(status.code)},
+      {"message", status.message}};
+  fmt::print(failure_log_, "{}\n",
+             line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 void LatencyRecorder::record_shard(const ActionState& action, bool is_completed, double time) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdio>
 #include <vector>
 
 #include "bench/request_builder.h"
@@ -22,7 +23,8 @@ struct ActionState {
 // Enters one thread's operations in a RunResult.
 class LatencyRecorder {
  public:
-  LatencyRecorder(const Workload& workload, std::uint32_t shard_count, RunResult& result);
+  LatencyRecorder(const Workload& workload, std::uint32_t shard_count, RunResult& result,
+                  std::FILE* failure_log = nullptr);
 
   void record_reply(const ActionState& action, const Reply& reply, double time);
   // Ends the outages that last to the end of the run.
@@ -36,11 +38,13 @@ class LatencyRecorder {
   };
 
   LatencyStatistics& get_statistics(const ActionState& action);
+  void log_failure(const ActionState& action, const Status& status, double time) const;
   void record_shard(const ActionState& action, bool is_completed, double time);
   void record_outage(std::uint32_t shard, double due_time, double end_time);
 
   const Workload& workload_;
   RunResult& result_;
+  std::FILE* failure_log_;
   std::size_t max_step_count_ = 0;
   // Caches lookups in result_.latencies, by phase, group, action, step and scope.
   std::vector<LatencyStatistics*> statistics_cache_;

@@ -30,7 +30,7 @@ LoadGenerator::LoadGenerator(const RunContext& context, Partition partition)
       builder_(workload_, context.key_space, random_),
       model_(workload_, context.key_space, result_.session_count, random_, result_.ledger,
              result_.violations),
-      recorder_(workload_, context.key_space.get_shard_count(), result_) {
+      recorder_(workload_, context.key_space.get_shard_count(), result_, context.failure_log) {
   result_.client_count = std::max<std::uint64_t>(partition.count_owned(workload_.client_count), 1);
   ClientOptions options{.default_timeout = workload_.timeout,
                         .use_witnesses = context.use_witnesses,

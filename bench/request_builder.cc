@@ -40,7 +40,7 @@ Request RequestBuilder::build_request(BoundStep& bound, double run_seconds,
   if (bound.step->has_idempotency_key) {
     // It has no {tag}. The hash of key_ differs between runs with one seed.
     request_.set_idempotency_key(
-        std::to_string(combine_hashes(hash_bytes(key_), random_.draw_bits())),
+        key_space_.make_idempotency_key(combine_hashes(hash_bytes(key_), random_.draw_bits())),
         std::chrono::milliseconds(bound.step->key_ttl_ms));
   }
   last_version = last_version_;

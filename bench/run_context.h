@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <cstdio>
 
 #include "bench/backend.h"
 #include "bench/key_space.h"
@@ -32,6 +33,7 @@ struct RunContext {
   std::chrono::microseconds batch_interval = ClientOptions().batch_interval;
   // Limits the wait for the cluster in the load, after the last arrival, and in the audit.
   std::chrono::seconds recovery_timeout{60};
+  std::FILE* failure_log = nullptr;
 };
 
 }  // namespace tandemkv::bench

@@ -127,6 +127,7 @@ int run_command(int argument_count, char** arguments) {
           .measure_round_trips(rate, std::chrono::seconds(duration_seconds));
   fmt::print("{}\n", nlohmann::json{{"count", round_trips.get_count()},
                                     {"p50_us", round_trips.get_percentile(50)},
+                                    {"p80_us", round_trips.get_percentile(80)},
                                     {"p99_us", round_trips.get_percentile(99)},
                                     {"max_us", round_trips.get_max()}}
                          .dump());

@@ -3,10 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <future>
 
 #include "bench/report.h"
 #include "tests/bench/memory_target.h"
+#include "tests/support/temporary_directory.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -28,6 +30,23 @@ BenchmarkOptions make_options(const std::string& workload_name = "peak") {
 
 Json run_report(const BenchmarkOptions& options, MemoryTarget& target) {
   return make_report(run_benchmark(options, target));
+}
+
+TEST(BenchmarkTest, LogsEachFailedOperation) {
+  const TemporaryDirectory directory;
+  MemoryTarget target(Fault::Refusal, 5);
+  BenchmarkOptions options = make_options();
+  options.failure_log_path = directory.get_path() / "failures.jsonl";
+  const Json report = run_report(options, target);
+  std::ifstream log(options.failure_log_path);
+  std::uint64_t line_count = 0;
+  for (std::string line; std::getline(log, line); ++line_count) {
+    const Json failure = Json::parse(line);
+    EXPECT_EQ(failure["code"], "overloaded");
+    EXPECT_LT(failure["shard"], target.get_shard_count());
+  }
+  EXPECT_GT(line_count, 0);
+  EXPECT_EQ(line_count, report["failed_operation_count"]);
 }
 
 struct PlantedFault {

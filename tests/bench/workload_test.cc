@@ -8,6 +8,7 @@
 #include "bench/key_space.h"
 #include "bench/values.h"
 #include "common/keys.h"
+#include "wire/idempotency_record.h"
 
 namespace tandemkv::bench {
 namespace {
@@ -87,6 +88,15 @@ TEST(KeySpaceTest, KeepsOtherGroupsOffReservedShard) {
       EXPECT_EQ(ShardId{shard}, get_key_shard(key, 3));
       EXPECT_EQ(shard == 0, group.is_on_reserved_shard) << key;
     }
+  }
+}
+
+TEST(KeySpaceTest, KeepsIdempotencyKeysOffReservedShard) {
+  const Workload workload = load_named_workload("replication_lag");
+  const KeySpace key_space(workload, "run", 2);
+  for (std::uint64_t number = 0; number < 100; ++number) {
+    const std::string key = key_space.make_idempotency_key(number);
+    EXPECT_EQ(get_key_shard(make_idempotency_record_key(key), 2), ShardId{1}) << key;
   }
 }
 
