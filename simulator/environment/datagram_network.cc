@@ -263,6 +263,14 @@ void DatagramNetwork::Port::handle_stream_writable(ConnectionId connection) {
   writable_connections.push_back(connection);
 }
 
+void DatagramNetwork::Port::handle_stream_stall(ConnectionId connection) {
+  host.process_.post_event([&socket = owner.network_.get_socket(connection)] {
+    if (socket.handler != nullptr) {
+      socket.handler->handle_stall(socket.id);
+    }
+  });
+}
+
 void DatagramNetwork::Port::handle_stream_end(ConnectionId connection, StreamEnd /*reason*/) {
   owner.streams_.at(connection).stream = nullptr;
   Network::Socket& socket = owner.network_.get_socket(connection);

@@ -70,6 +70,7 @@ class DatagramNetwork {
     bool accepts_stream_input(ConnectionId connection) override;
     void handle_stream_input(ConnectionId connection, std::string_view bytes) override;
     void handle_stream_writable(ConnectionId connection) override;
+    void handle_stream_stall(ConnectionId connection) override;
     void handle_stream_end(ConnectionId connection, StreamEnd reason) override;
 
     DatagramNetwork& owner;

@@ -66,7 +66,7 @@ ConnectionId ConnectionOpener::open_connection(const std::string& address, Strea
 void ConnectionOpener::finish_connecting(TcpConnection& connection) {
   if (const int error_number = take_socket_error(connection.socket)) {
     connections_.fail_connection(connection, make_socket_error("cannot connect", error_number));
-  } else {
+  } else if (!retry_stream_ || !retry_stream_(connection)) {
     start_session(connection);
   }
 }

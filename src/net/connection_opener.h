@@ -31,6 +31,11 @@ class ConnectionOpener {
   ConnectionId open_connection(const std::string& address, StreamHandler& handler,
                                StreamOpener open_stream = {});
 
+  // retry_stream is called once a socket has connected, and returns true if it has replaced that.
+  void set_stream_retry(std::function<bool(TcpConnection&)> retry_stream) {
+    retry_stream_ = std::move(retry_stream);
+  }
+
   // The steps that DatagramConnections and StreamMover share.
   [[nodiscard]] Result<Endpoint> resolve_listener_address(const std::string& address) const {
     return resolve_guarded_address(address, security_);
@@ -66,6 +71,7 @@ class ConnectionOpener {
   const Security& security_;
   ConnectionSet& connections_;
   Resolver resolver_;
+  std::function<bool(TcpConnection&)> retry_stream_;
   std::list<Listener> listeners_;
   std::deque<std::pair<ConnectionId, Instant>> setup_deadlines_;  // In ascending order.
   std::optional<TlsRotation> rotation_;                           // Empty without TLS.

@@ -107,9 +107,14 @@ void ConnectionSet::close_socket(TcpConnection& connection) {
   if (connection.stream != nullptr) {
     connection.datagram_endpoint->close_stream(*std::exchange(connection.stream, nullptr));
   }
+  detach_socket(connection);
+}
+
+void ConnectionSet::detach_socket(TcpConnection& connection) {
   if (connection.socket.is_open()) {
     loop_.unwatch_descriptor(connection.socket.get_number());
     connection.socket = {};
+    connection.watched_events = 0;
   }
 }
 

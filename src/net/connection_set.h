@@ -68,6 +68,8 @@ class ConnectionSet : public ConnectionTable {
   [[nodiscard]] Instant get_deadline() const {
     return dirty_connections_.empty() && failures_.empty() ? limiter_.get_deadline() : Instant();
   }
+  // Closes the socket, if it has one, and keeps the connection.
+  void detach_socket(TcpConnection& connection);
 
  private:
   void close_socket(TcpConnection& connection);

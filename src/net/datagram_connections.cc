@@ -10,8 +10,8 @@ namespace {
 
 // Four Opens, and far less than the timeout of a request.
 constexpr Duration open_timeout = std::chrono::milliseconds(300);
-// After a restart, a node has a queue of key exchanges, and TLS handshakes would only lengthen it.
-constexpr Duration queued_open_timeout = std::chrono::seconds(1);
+// Both attempts leave a second for TCP, before the client closes the connection as silent.
+constexpr Duration second_open_timeout = std::chrono::milliseconds(700);
 constexpr Duration ticket_timeout = std::chrono::milliseconds(500);
 constexpr Duration udp_retest_interval = std::chrono::minutes(1);
 
@@ -40,7 +40,9 @@ DatagramConnections::DatagramConnections(EventLoop& loop, ConnectionSet& connect
       reader_(reader),
       port_(connections.open_datagram_port(*this, authenticator)),
       mover_(loop, connections, opener),
-      authenticator_(authenticator) {}
+      authenticator_(authenticator) {
+  opener.set_stream_retry([this](TcpConnection& connection) { return retry_stream(connection); });
+}
 
 Status DatagramConnections::start_listening(const std::string& address, StreamHandler& handler) {
   inbound_handler_ = &handler;
@@ -52,9 +54,9 @@ ConnectionId DatagramConnections::open_connection(const std::string& address, No
                                                   StreamHandler& handler) {
   return opener_.open_connection(
       address, handler, [this, target](TcpConnection& connection, const Endpoint& endpoint) {
+        connection.stream_origin = std::make_unique<StreamOrigin>(StreamOrigin{endpoint, target});
         if (is_ticket_expected()) {
-          connection.stream_origin = std::make_unique<StreamOrigin>(StreamOrigin{endpoint});
-          waiting_connections_.emplace_back(connection.id, target);
+          waiting_connections_.push_back(connection.id);
           return true;
         }
         if (authenticator_ != nullptr && authenticator_->lacks_ticket() &&
@@ -63,7 +65,7 @@ ConnectionId DatagramConnections::open_connection(const std::string& address, No
           ticket_connection_ = connection.id;
           ticket_deadline_ = loop_.get_time() + ticket_timeout;
         }
-        return open_stream(connection, endpoint, target);
+        return open_stream(connection);
       });
 }
 
@@ -78,12 +80,9 @@ void DatagramConnections::resume_waiting_connections() {
   if (waiting_connections_.empty() || is_ticket_expected()) {
     return;
   }
-  for (const auto& [id, target] : std::exchange(waiting_connections_, {})) {
+  for (const ConnectionId id : std::exchange(waiting_connections_, {})) {
     if (TcpConnection* const connection = connections_.find_connection(id)) {
-      if (const Endpoint endpoint = connection->stream_origin->address;
-          !open_stream(*connection, endpoint, target)) {
-        opener_.connect_socket(*connection, endpoint);
-      }
+      open_stream_or_socket(*connection);
     }
   }
 }
@@ -96,20 +95,38 @@ void DatagramConnections::add_metrics(MetricList& list) const {
                    mover_.get_move_count());
 }
 
-bool DatagramConnections::open_stream(TcpConnection& connection, const Endpoint& endpoint,
-                                      NodeId target) {
-  const DatagramAddress address = make_datagram_address(endpoint);
+bool DatagramConnections::open_stream(TcpConnection& connection) {
+  StreamOrigin& origin = *connection.stream_origin;
+  const DatagramAddress address = make_datagram_address(origin.address);
+  const Duration timeout = origin.open_count++ == 0 ? open_timeout : second_open_timeout;
   if (is_udp_blocked() || !port_.open_socket(address)) {
     ++fallback_count_;
     return false;
   }
   connection.datagram_endpoint = &port_.get_endpoint();
-  connection.stream = port_.get_endpoint().open_stream(
-      address, target, connection.id,
-      authenticator_ != nullptr && has_opened_stream_ ? queued_open_timeout : open_timeout);
-  connection.stream_origin = std::make_unique<StreamOrigin>(StreamOrigin{endpoint});
+  connection.stream =
+      port_.get_endpoint().open_stream(address, origin.target, connection.id, timeout);
   fallback_count_ += connection.stream != nullptr ? 0 : 1;
   return connection.stream != nullptr;
+}
+
+void DatagramConnections::open_stream_or_socket(TcpConnection& connection) {
+  if (!open_stream(connection)) {
+    opener_.connect_socket(connection, connection.stream_origin->address);
+  }
+}
+
+// The Opens may have been sent before the node's machine or network returned. After such an outage,
+// most clients would otherwise stay on TCP.
+bool DatagramConnections::retry_stream(TcpConnection& connection) {
+  const StreamOrigin* const origin = connection.stream_origin.get();
+  if (!has_opened_stream_ || origin == nullptr || !origin->is_unanswered ||
+      origin->open_count > 1) {
+    return false;
+  }
+  connections_.detach_socket(connection);
+  open_stream_or_socket(connection);
+  return true;
 }
 
 // A node that is down answers no Open either, but TCP does not reach it.
@@ -169,6 +186,10 @@ void DatagramConnections::handle_stream_writable(ConnectionId owner) {
   connections_.mark_dirty(connection);
 }
 
+void DatagramConnections::handle_stream_stall(ConnectionId owner) {
+  connections_.get_connection(owner).handler->handle_stall(owner);
+}
+
 void DatagramConnections::handle_stream_end(ConnectionId owner, StreamEnd reason) {
   TcpConnection& connection = connections_.get_connection(owner);
   connection.stream = nullptr;
@@ -177,6 +198,7 @@ void DatagramConnections::handle_stream_end(ConnectionId owner, StreamEnd reason
     return;
   }
   if (reason == StreamEnd::Timeout) {
+    connection.stream_origin->is_unanswered = true;
     unanswered_connection_ = owner;
     unanswered_time_ = loop_.get_time();
   }

@@ -33,7 +33,9 @@ class DatagramConnections final : private DatagramPortHandler {
   void add_metrics(MetricList& list) const;
 
  private:
-  bool open_stream(TcpConnection& connection, const Endpoint& address, NodeId target);
+  bool open_stream(TcpConnection& connection);
+  void open_stream_or_socket(TcpConnection& connection);
+  bool retry_stream(TcpConnection& connection);
   [[nodiscard]] bool is_udp_blocked() const;
   [[nodiscard]] bool is_ticket_expected() const;
 
@@ -43,6 +45,7 @@ class DatagramConnections final : private DatagramPortHandler {
   bool accepts_stream_input(ConnectionId owner) override;
   void handle_stream_input(ConnectionId owner, std::string_view bytes) override;
   void handle_stream_writable(ConnectionId owner) override;
+  void handle_stream_stall(ConnectionId owner) override;
   void handle_stream_end(ConnectionId owner, StreamEnd reason) override;
 
   EventLoop& loop_;
@@ -56,7 +59,7 @@ class DatagramConnections final : private DatagramPortHandler {
   // client that starts under load would keep TCP to every node.
   ConnectionId ticket_connection_ = ConnectionId::None;
   Instant ticket_deadline_;
-  std::vector<std::pair<ConnectionId, NodeId>> waiting_connections_;
+  std::vector<ConnectionId> waiting_connections_;
   StreamHandler* inbound_handler_ = nullptr;
   bool has_opened_stream_ = false;
   ConnectionId unanswered_connection_ = ConnectionId::None;  // The last whose Open timed out.

@@ -29,6 +29,8 @@ class StreamHandler {
   // See InboundPolicy::permits_half_close. The other side has reset a connection that is not being
   // read. Its output is discarded, and the input that has arrived is still delivered.
   virtual void handle_reset(ConnectionId /*connection*/) {}
+  // A hint that the other side is late in acknowledging the output of an outbound connection.
+  virtual void handle_stall(ConnectionId /*connection*/) {}
   // The last call for a connection that failed or that the other side closed. An inbound
   // connection gets it only after handle_open.
   virtual void handle_close(ConnectionId connection, const Status& reason) = 0;

@@ -53,7 +53,10 @@ struct ConnectionAccount {
 // What a client needs to replace a datagram stream with a socket.
 struct StreamOrigin {
   Endpoint address;
-  Instant check_time{};  // See StreamMover.
+  NodeId target = NodeId::None;
+  std::uint8_t open_count = 0;  // Streams that this connection has tried.
+  bool is_unanswered = false;   // The last of them has timed out.
+  Instant check_time{};         // See StreamMover.
 };
 
 // The state, buffers and socket I/O of one connection. A datagram stream may take the place of the

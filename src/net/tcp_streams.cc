@@ -106,7 +106,10 @@ bool TcpStreams::is_open(ConnectionId id) const {
 
 bool TcpStreams::is_handshaking(ConnectionId id) const {
   const TcpConnection* connection = connections_.find_connection(id);
-  return connection != nullptr && connection->phase == Phase::Handshaking;
+  return connection != nullptr &&
+         (connection->phase == Phase::Handshaking ||
+          (connection->stream != nullptr &&
+           connection->datagram_endpoint->is_node_busy(*connection->stream)));
 }
 
 std::size_t TcpStreams::get_queued_bytes(ConnectionId id) const {

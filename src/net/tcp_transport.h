@@ -83,6 +83,9 @@ class TcpTransport final : public Transport, private StreamHandler {
   void prefetch_connection(ConnectionId connection) override;
   std::size_t handle_input(ConnectionId connection, std::string_view input) override;
   void finish_input() override;
+  void handle_stall(ConnectionId connection) override {
+    get_framing(connection).handler->handle_stall(connection);
+  }
   void handle_close(ConnectionId connection, const Status& reason) override;
   ConnectionId start_framing(ConnectionId connection, TransportHandler& handler);
   Framing& get_framing(ConnectionId connection);

@@ -40,6 +40,8 @@ class TransportHandler {
   virtual void finish_client_frames() {}
   // payload is valid during the call.
   virtual void handle_frame(ConnectionId connection, std::string_view payload) = 0;
+  // A hint that the other side is late in acknowledging the output of an outbound connection.
+  virtual void handle_stall(ConnectionId /*connection*/) {}
   // The last call for a connection that failed or that the other side closed. If handle_open was
   // not called, nothing was sent. reason is Unauthorized if authentication failed.
   virtual void handle_close(ConnectionId connection, const Status& reason) = 0;
@@ -85,8 +87,8 @@ class Transport {
   [[nodiscard]] virtual std::size_t get_partial_frame_bytes(ConnectionId /*connection*/) const {
     return 0;
   }
-  // Whether the other side's kernel has accepted the connection, and its authentication has yet to
-  // end. The transport then fails it if that takes too long.
+  // Whether the other side's kernel or loop has answered the connection, and its authentication has
+  // yet to end. The transport then fails it if that takes too long.
   [[nodiscard]] virtual bool is_handshaking(ConnectionId /*connection*/) const { return false; }
   // The handshakes of inbound clients that wait for this side.
   [[nodiscard]] virtual std::size_t get_handshake_count() const { return 0; }

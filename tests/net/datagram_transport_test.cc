@@ -39,6 +39,14 @@ class DatagramTransportTest : public testing::Test {
     server_.emplace(loop_, Security{.is_network_trusted = true}, &budget_);
     port_ = *server_->start_listening(host + ":0", server_handler_);
   }
+  std::unique_ptr<DatagramSocket> start_server_that_ignores_udp() {
+    Result<std::unique_ptr<DatagramSocket>> silent_socket = Status{ErrorCode::IoError, ""};
+    while (!silent_socket.is_ok()) {
+      listen_on_tcp();
+      silent_socket = DatagramSocket::open_for_node(*parse_endpoint(get_address()));
+    }
+    return std::move(*silent_socket);
+  }
   ConnectionId open_and_send(std::string_view payload, const std::string& host = "127.0.0.1") {
     const ConnectionId connection =
         client_.open_client_connection(get_address(host), NodeId{1}, client_handler_);
@@ -202,18 +210,38 @@ TEST_F(DatagramTransportTest, UsesTcpIfTheUdpPortIsClosed) {
 }
 
 TEST_F(DatagramTransportTest, UsesTcpIfOpensGetNoAnswerAndThenSendsNoMore) {
-  Result<std::unique_ptr<DatagramSocket>> silent_socket = Status{ErrorCode::IoError, ""};
-  while (!silent_socket.is_ok()) {
-    listen_on_tcp();
-    silent_socket = DatagramSocket::open_for_node(*parse_endpoint(get_address()));
-  }
+  std::unique_ptr<DatagramSocket> silent_socket = start_server_that_ignores_udp();
   open_and_send("first");
   ASSERT_TRUE(wait_for_replies(1));
-  EXPECT_FALSE((*silent_socket)->receive_packets().empty());
+  EXPECT_FALSE(silent_socket->receive_packets().empty());
   open_and_send("second");
   ASSERT_TRUE(wait_for_replies(2));
-  EXPECT_TRUE((*silent_socket)->receive_packets().empty());
+  EXPECT_TRUE(silent_socket->receive_packets().empty());
   EXPECT_THAT(client_handler_.close_reasons, IsEmpty());
+}
+
+// As after a partition, the node answers no Open that precedes its first TCP connection.
+TEST_F(DatagramTransportTest, TriesAStreamAgainOnceTcpHasReachedTheNode) {
+  start_server();
+  open_and_send("first");
+  ASSERT_TRUE(wait_for_replies(1));
+  std::unique_ptr<DatagramSocket> silent_socket = start_server_that_ignores_udp();
+  open_and_send("second");
+  ASSERT_TRUE(run_until(loop_, [&] { return get_metric(client_, "fallbacks_total") == 1; }));
+  silent_socket.reset();
+  ASSERT_TRUE(server_->accept_datagrams(get_address(), NodeId{1}, server_handler_).is_ok());
+  ASSERT_TRUE(wait_for_replies(2));
+  EXPECT_EQ(get_metric(*server_, "streams"), 1);
+}
+
+TEST_F(DatagramTransportTest, UsesTcpForOneNodeThatAnswersNoOpen) {
+  start_server();
+  open_and_send("first");
+  ASSERT_TRUE(wait_for_replies(1));
+  std::unique_ptr<DatagramSocket> silent_socket = start_server_that_ignores_udp();
+  open_and_send("second");
+  ASSERT_TRUE(wait_for_replies(2));
+  EXPECT_THAT(server_handler_.frames, ElementsAre("first", "second"));
 }
 
 TEST_F(DatagramTransportTest, ReportsCloseOfEitherSideAfterItsLastFrames) {

@@ -52,6 +52,7 @@ struct DatagramSide final : PacketOutput, DatagramHandler {
     }
   }
   void handle_stream_writable(ConnectionId /*owner*/) override { is_writable = true; }
+  void handle_stream_stall(ConnectionId /*owner*/) override {}
   void handle_stream_end(ConnectionId /*owner*/, StreamEnd reason) override {
     end = reason;
     is_open = false;

@@ -229,7 +229,7 @@ TEST_P(DatagramStreamScenario, RefusesOpensBeyondHalfOpenLimit) {
   EXPECT_EQ(node_.endpoint.get_counters().stream_count, DatagramEndpoint::max_half_open_count);
 }
 
-TEST(DatagramQueueScenario, RefusesOpensThatTheirClientsAreAboutToAbandon) {
+TEST(DatagramQueueScenario, DropsOldOpensAndAcceptsThoseThatTheirClientsRepeat) {
   DatagramPair pair(1, /*is_authenticated=*/true);
   for (int count = 0; count < 10; ++count) {
     pair.start_opening();
@@ -244,7 +244,42 @@ TEST(DatagramQueueScenario, RefusesOpensThatTheirClientsAreAboutToAbandon) {
   EXPECT_EQ(pair.node.endpoint.get_request_count(), 0);
   EXPECT_EQ(pair.node.endpoint.get_counters().stream_count, 2);
   pair.deliver_packets(pair.node);
-  EXPECT_EQ(pair.client.end, StreamEnd::Reset);
+  pair.run_for(1s);
+  EXPECT_EQ(pair.client.end, std::nullopt);
+  EXPECT_EQ(pair.node.endpoint.get_counters().stream_count, 10);
+}
+
+// The node takes one Open per iteration, so the last of these waits for 5 s.
+TEST(DatagramQueueScenario, ClientsOutwaitABurstThatExceedsTheQueue) {
+  DatagramPair pair(1, /*is_authenticated=*/true);
+  std::vector<const DatagramStream*> streams;
+  for (std::size_t count = 0; count < DatagramEndpoint::max_half_open_count + 100; ++count) {
+    pair.start_opening(300ms);
+    streams.push_back(pair.client.stream);
+  }
+  pair.run_for(100ms);
+  EXPECT_TRUE(pair.client.endpoint.is_node_busy(*streams.back()));
+  for (const Instant end = pair.time + 7s; pair.time < end && !pair.client.end; pair.run_for(1ms)) {
+    std::erase_if(streams, [&](const DatagramStream* stream) {
+      return stream->get_remote_id() != StreamId::None &&
+             pair.client.endpoint.write_bytes(*stream, "hello") > 0;
+    });
+  }
+  EXPECT_EQ(pair.client.end, std::nullopt);
+  EXPECT_EQ(pair.node.accept_count, DatagramEndpoint::max_half_open_count + 100);
+}
+
+TEST(DatagramQueueScenario, ClientLeavesANodeThatStaysBusy) {
+  DatagramPair pair(1, /*is_authenticated=*/true);
+  pair.start_opening(300ms);
+  const Instant start = pair.time;
+  for (; !pair.client.end && pair.time < start + 1min; pair.advance_time(100ms)) {
+    std::string packet(sizeof(PacketHeader), 0);
+    write_header(packet.data(), PacketHeader{PacketType::Busy, pair.client.stream->get_id()});
+    pair.client.endpoint.handle_packet(pair.node.address, packet);
+  }
+  EXPECT_EQ(pair.client.end, StreamEnd::Timeout);
+  EXPECT_EQ(pair.time - start, 8s);
 }
 
 TEST_P(DatagramStreamScenario, KeepsStreamOfStalledClientAndEndsThatOfVanishedOne) {

@@ -13,9 +13,13 @@ namespace {
 // Leaves 42 random bits in an id. No process has the memory for the connections of more streams.
 constexpr std::uint64_t max_stream_count = 1 << 22;
 constexpr Duration first_open_delay = std::chrono::milliseconds(20);
-// A client that reconnects waits for 1 s. The key exchange for an Open that it has abandoned would
-// be wasted, and its stream would count against max_half_open_count for half_open_timeout.
+// The key exchange for an Open that its client has abandoned would be wasted, and its stream would
+// count against max_half_open_count for half_open_timeout. A client that still waits repeats it.
 constexpr Duration max_queue_delay = std::chrono::milliseconds(700);
+// M8: after a Busy, a client repeats its Open within this time, and waits for three such periods.
+constexpr Duration busy_repeat_delay = std::chrono::milliseconds(500);
+// Anyone can keep a node's queue full, so its clients then use TCP after all.
+constexpr Duration max_busy_duration = std::chrono::seconds(8);
 
 std::uint32_t get_stream_index(StreamId id) { return to_integer(id) % max_stream_count; }
 
@@ -69,6 +73,11 @@ const DatagramStream* DatagramEndpoint::open_stream(const DatagramAddress& addre
   handshake.repeat_time = context_.clock.get_time() + first_open_delay;
   send_handshake(slot);
   return &slot.stream;
+}
+
+bool DatagramEndpoint::is_node_busy(const DatagramStream& stream) const {
+  const Slot& slot = get_slot(stream.get_id());
+  return slot.handshake && slot.handshake->first_busy_time;
 }
 
 void DatagramEndpoint::close_stream(const DatagramStream& stream) {
@@ -289,8 +298,9 @@ void DatagramEndpoint::run_slot_timers(Slot& slot) {
   } else if (handshake != nullptr ? now >= handshake->deadline : slot.stream.has_timed_out()) {
     COVER_BRANCH("datagram_stream_times_out");
     end_stream(slot, StreamEnd::Timeout);
-  } else if (slot.state == State::Open) {
-    slot.stream.retransmit_if_due(context_);
+  } else if (slot.state == State::Open && slot.stream.retransmit_if_due(context_) &&
+             !slot.stream.is_inbound()) {
+    handler_.handle_stream_stall(slot.owner);
   }
 }
 
@@ -357,6 +367,8 @@ bool DatagramEndpoint::dispatch_packet(const DatagramAddress& address, std::span
         end_stream(*slot, StreamEnd::Reset);
       }
       return is_of_slot;
+    case PacketType::Busy:
+      return is_of_slot && handle_busy(*slot);
   }
   return false;
 }
@@ -368,13 +380,19 @@ bool DatagramEndpoint::handle_open(const DatagramAddress& address, StreamId remo
     if (item->second->state == State::Accepted) {
       COVER_BRANCH("datagram_accept_repeated");
       send_handshake(*item->second);
+    } else {
+      send_header(address, {PacketType::Busy, remote_id});
     }
     return true;
   }
-  if (!is_listening_ || half_open_slots_.size() >= max_half_open_count ||
-      requested_ids_.size() >= max_half_open_count ||
-      payload.empty() != (authenticator_ == nullptr)) {
+  if (!is_listening_ || payload.empty() != (authenticator_ == nullptr)) {
     send_reset(address, remote_id, StreamId::None);
+    return false;
+  }
+  if (std::max(half_open_slots_.size(), requested_ids_.size()) >= max_half_open_count) {
+    // Only a queue of key exchanges makes room soon.
+    send_header(address,
+                {requested_ids_.empty() ? PacketType::Reset : PacketType::Busy, remote_id});
     return false;
   }
   Slot& slot = allocate_slot(/*is_inbound=*/true, address, half_open_timeout);
@@ -393,9 +411,9 @@ bool DatagramEndpoint::handle_open(const DatagramAddress& address, StreamId remo
 
 // A handshake takes a fifth of a millisecond, so a burst of them must not hold the loop.
 void DatagramEndpoint::accept_requested_stream() {
-  const auto refuse_request = [this](Slot& slot) {
+  const auto refuse_request = [this](Slot& slot, PacketType answer) {
     ++context_.counters.rejected_packet_count;
-    send_reset(slot.stream.get_address(), slot.stream.get_remote_id(), StreamId::None);
+    send_header(slot.stream.get_address(), {answer, slot.stream.get_remote_id()});
     free_slot(slot);
   };
   Slot* slot = nullptr;
@@ -403,7 +421,7 @@ void DatagramEndpoint::accept_requested_stream() {
     slot = find_slot(requested_ids_.front());
     if (slot != nullptr && slot->handshake->deadline - half_open_timeout + max_queue_delay <
                                context_.clock.get_time()) {
-      refuse_request(*std::exchange(slot, nullptr));
+      refuse_request(*std::exchange(slot, nullptr), PacketType::Busy);
     }
   }
   if (slot == nullptr) {
@@ -413,7 +431,7 @@ void DatagramEndpoint::accept_requested_stream() {
   std::optional<StreamAuthenticator::Acceptance> acceptance =
       authenticator_->accept_handshake(to_integer(remote_id), slot->handshake->payload);
   if (!acceptance) {
-    refuse_request(*slot);
+    refuse_request(*slot, PacketType::Reset);
     return;
   }
   slot->state = State::Accepted;
@@ -437,6 +455,24 @@ bool DatagramEndpoint::handle_accept(Slot& slot, StreamId remote_id, std::string
   end_handshake(slot);
   slot.state = State::Open;
   handler_.handle_stream_open(slot.owner);
+  return true;
+}
+
+// M8: a client that fell back to TCP would add a longer handshake, and stay there.
+bool DatagramEndpoint::handle_busy(Slot& slot) {
+  if (slot.state != State::Opening) {
+    return false;
+  }
+  const Instant now = context_.clock.get_time();
+  Handshake& handshake = *slot.handshake;
+  handshake.first_busy_time = handshake.first_busy_time.value_or(now);
+  handshake.deadline =
+      std::min(now + 3 * busy_repeat_delay, *handshake.first_busy_time + max_busy_duration);
+  handshake.repeat_delay = busy_repeat_delay / 2;
+  handshake.repeat_time =
+      now + busy_repeat_delay -
+      Duration(to_integer(slot.stream.get_id()) % handshake.repeat_delay.count());
+  touch_slot(slot);
   return true;
 }
 
@@ -486,11 +522,14 @@ void DatagramEndpoint::send_handshake(Slot& slot) {
   std::ranges::copy(payload, packet.data() + sizeof(HandshakeHeader));
 }
 
-// M8: no packet is smaller, and a Reset is never answered.
+// M8: no packet is smaller, and it is never answered.
+void DatagramEndpoint::send_header(const DatagramAddress& address, const PacketHeader& header) {
+  write_header(context_.add_packet(address, sizeof header).data(), header);
+}
+
 void DatagramEndpoint::send_reset(const DatagramAddress& address, StreamId destination,
                                   StreamId source) {
-  write_header(context_.add_packet(address, sizeof(PacketHeader)).data(),
-               PacketHeader{PacketType::Reset, destination, source});
+  send_header(address, {PacketType::Reset, destination, source});
 }
 
 }  // namespace tandemkv

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <queue>
 #include <span>
 #include <string>
@@ -39,6 +40,8 @@ class DatagramHandler {
   virtual void handle_stream_input(ConnectionId owner, std::string_view bytes) = 0;
   // write_bytes may take more, or the stream holds less memory.
   virtual void handle_stream_writable(ConnectionId owner) = 0;
+  // A client's retransmission timer has expired, for the first time since an acknowledgement.
+  virtual void handle_stream_stall(ConnectionId owner) = 0;
   // The stream is gone. If handle_stream_open was not called, none of its bytes were sent.
   virtual void handle_stream_end(ConnectionId owner, StreamEnd reason) = 0;
 };
@@ -61,9 +64,12 @@ class DatagramEndpoint {
 
   void start_listening() { is_listening_ = true; }
   // The stream is valid until it is closed or has ended, which it does if the node has not accepted
-  // it within timeout. Returns null if the authenticator has no ticket.
+  // it within timeout. A node that answers Busy gets longer. Returns null if the authenticator has
+  // no ticket.
   const DatagramStream* open_stream(const DatagramAddress& address, NodeId target,
                                     ConnectionId owner, Duration timeout);
+  // Whether the stream is still opening, and its node has answered Busy.
+  [[nodiscard]] bool is_node_busy(const DatagramStream& stream) const;
   // Discards the unacknowledged output, and sends a Reset. The handler is not called.
   void close_stream(const DatagramStream& stream);
   // See DatagramStream for these two. Precondition: the stream is open.
@@ -104,8 +110,9 @@ class DatagramEndpoint {
 
   struct Handshake {
     Instant deadline;
-    Instant repeat_time = Instant::max();  // These three are a client's.
+    Instant repeat_time = Instant::max();  // These four are a client's.
     Duration repeat_delay{};
+    std::optional<Instant> first_busy_time;
     std::unique_ptr<StreamHandshake> keys;
     std::string payload;  // Of this side's packet, or while Requested of the Open.
   };
@@ -148,10 +155,12 @@ class DatagramEndpoint {
   bool dispatch_packet(const DatagramAddress& address, std::span<char> packet);
   bool handle_open(const DatagramAddress& address, StreamId remote_id, std::string_view payload);
   bool handle_accept(Slot& slot, StreamId remote_id, std::string_view payload);
+  bool handle_busy(Slot& slot);
   bool handle_data(Slot& slot, std::span<char> packet);
 
   void accept_requested_stream();
   void send_handshake(Slot& slot);
+  void send_header(const DatagramAddress& address, const PacketHeader& header);
   void send_reset(const DatagramAddress& address, StreamId destination, StreamId source);
 
   DatagramContext context_;

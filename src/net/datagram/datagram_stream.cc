@@ -100,9 +100,10 @@ void DatagramStream::send_keepalive(DatagramContext& context) {
   send_acknowledgement(context, SegmentHeader::needs_immediate_ack);
 }
 
-void DatagramStream::retransmit_if_due(DatagramContext& context) {
+bool DatagramStream::retransmit_if_due(DatagramContext& context) {
   const Instant now = context.clock.get_time();
-  if (now >= retransmit_time_) {
+  const bool is_due = now >= retransmit_time_;
+  if (is_due) {
     COVER_BRANCH("datagram_timeout");
     timeout_count_ = std::min<std::uint8_t>(timeout_count_ + 1, max_timeout_count);
     congestion_.record_timeout(now);
@@ -111,6 +112,7 @@ void DatagramStream::retransmit_if_due(DatagramContext& context) {
       retransmit_time_ = now + stalled_client_interval;
     }
   }
+  return is_due && timeout_count_ == 1;
 }
 
 // The window counts whole packets, so that a long frame is not cut into short ones.

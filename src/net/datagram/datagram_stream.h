@@ -109,7 +109,8 @@ class DatagramStream {
   void resume_input();
   // Makes the other side answer, or its kernel if the process has ended.
   void send_keepalive(DatagramContext& context);
-  void retransmit_if_due(DatagramContext& context);
+  // Returns true for the first timeout since bytes were last acknowledged.
+  bool retransmit_if_due(DatagramContext& context);
   void send_due_acknowledgement(DatagramContext& context, Instant now) {
     if (now >= ack_time_) {
       send_acknowledgement(context, 0);

@@ -30,12 +30,18 @@ struct DatagramAddress {
 };
 
 // An incompatible format takes new values, which this release ignores.
-enum class PacketType : std::uint8_t { Open = 0xd1, Accept = 0xd2, Data = 0xd3, Reset = 0xd4 };
+enum class PacketType : std::uint8_t {
+  Open = 0xd1,
+  Accept = 0xd2,
+  Data = 0xd3,
+  Reset = 0xd4,
+  Busy = 0xd5
+};
 
 // Each side chooses its own id for a stream. The low bits index its table, and the rest is random.
 enum class StreamId : std::uint64_t { None = 0 };
 
-// The start of every packet, and all of a Reset.
+// The start of every packet, and all of a Reset or a Busy.
 struct [[gnu::packed]] PacketHeader {
   PacketType type{};
   StreamId destination = StreamId::None;  // None in an Open.
