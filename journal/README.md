@@ -146,6 +146,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [deployment-runs](measurement/deployment-runs.md): Rehearsals, the slice at real density, Kvrocks, and the run that did not happen
 - [scale-runs](measurement/scale-runs.md): Every run on separate machines, by commit
 - [where-the-time-goes](measurement/where-the-time-goes.md): Whether the machines of a large cluster compute, send or wait
+- [rehearsal](measurement/rehearsal.md): Parts of the run on 1,000 machines, and the cause of each failed request
 - [interface-timings](measurement/interface-timings.md): Earlier timings of the client interfaces, backups and TLS
 - [special-loads](measurement/special-loads.md): The fast path at 2 ms, idle nodes, overload and degraded clusters
 

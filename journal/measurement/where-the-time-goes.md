@@ -92,7 +92,7 @@ The machines, shards, sessions and clients of the first table, but with TLS and 
 - **The typical causal request is within 1.35 times the limit, and the tail is far from it.** A typical strong request takes 2.8 to 4 times the probe: only 52% of the writes were fast, and the slowest node's sync had a p99 of 98 ms.
 - **Packets per operation fell from 20 to 7.7** at the same rate. The run does not separate the shares of keys, deadlines, links and datagrams. At the full rate they are still 2.8 times the limit of 1.3.
 - **The last machines were slow, and had no more work.** Ten servers and six generators lost over 30% to their hosts at the full rate, and the three busiest servers about 60%. There were 625 changes of leader. 72% of all failures were `overloaded`, and the longest outage of a shard for one thread was 28 s.
-- Every shard had a p99 above 1 s, and the generators' own delay had a p99 of 1.8 s. So starved generators probably caused most failures; the report does not count them by generator. **The next run must,** and must move load off such generators.
+- Every shard had a p99 above 1 s, and the generators' own delay had a p99 of 1.8 s. So starved generators probably caused most failures; the report does not count them by generator. The [rehearsals](rehearsal.md) do, and found mostly other causes.
 - Unexplained: 2,000 certificate handshakes per node, although clients have tickets. The script's polling commands are one source.
 
 ## The dense shape on one machine, near saturation

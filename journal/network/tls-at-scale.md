@@ -89,7 +89,7 @@ The node then still accepted the abandoned Opens, which held its table of half-o
 | Accepts every queued Open, again, while other work may have shared the cores | 12,736, with an unknown number half-open | 15,691 | 7.8 s | 328 ms | 86 ms |
 
 The machine was shared, so the latencies follow the generator's delay. The clients connect sooner in both pairs, but a gain in the share of streams is not established: the last run has more of them, perhaps because its clients arrived more slowly.
-With the change, 58% of the clients end on TCP. A longer wait at a node that says that it has queued an Open, or a move from TCP back to a stream, is not built.
+With the change, 58% of the clients end on TCP. A node [now says that it is busy](../bugs/network/clients-stay-on-tcp.md), and they wait.
 
 In the dense shape at 60,000 operations/s over TCP, without polling, an operation took 60.9 us of CPU time with TLS and 58.3 without (one run each, 0.96).
 With datagrams at 90,000 operations/s, libcrypto had 4.1% of the profile. The highest rate within the latency limits was not searched.

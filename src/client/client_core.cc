@@ -125,6 +125,7 @@ class ClientCore::Implementation final : private LinkListener, private RouteList
   }
 
   void handle_link_ready(NodeLink& link) override { router.handle_link_ready(link); }
+  void handle_link_stall(NodeLink& link) override { router.handle_link_stall(link); }
   void handle_link_failure(NodeLink& link) override { router.handle_link_failure(link); }
 
   void handle_leader_loss(ShardId shard) override {

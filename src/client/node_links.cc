@@ -77,7 +77,7 @@ void NodeLinks::close_idle_link(NodeLink& link) {
 void NodeLinks::disconnect_link(NodeLink& link) {
   links_by_connection_.erase(link.connection);
   transport_->close_connection(std::exchange(link.connection, ConnectionId::None));
-  link.is_ready = false;
+  link.is_ready = link.is_stalled = false;
   link.unanswered_time = link.lookup_time = Instant::max();
 }
 
@@ -223,6 +223,7 @@ void NodeLinks::handle_open(ConnectionId connection) {
 void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) {
   NodeLink& link = *links_by_connection_.at(connection);
   link.frame_time = context_.get_time();
+  link.is_stalled = false;
   link.unanswered_time = link.lookup_time = Instant::max();
   const Instant silence_time = std::exchange(link.silence_time, Instant::max());
   if (Refusal refusal; get_frame_type<MessageType>(payload) == MessageType::Refusal &&
@@ -269,6 +270,15 @@ void NodeLinks::detect_replacement(Instant start_time) {
   }
 }
 
+void NodeLinks::handle_stall(ConnectionId connection) {
+  // Without an awaited answer, no frame might clear the flag.
+  if (NodeLink& link = *links_by_connection_.at(connection);
+      link.unanswered_time != Instant::max()) {
+    link.is_stalled = true;
+    listener_.handle_link_stall(link);
+  }
+}
+
 void NodeLinks::handle_close(ConnectionId connection, const Status& reason) {
   NodeLink& link = *links_by_connection_.at(connection);
   link.is_foreign = false;
@@ -284,7 +294,7 @@ void NodeLinks::record_failure(NodeLink& link, const Status& reason, bool is_ref
   ++context_.metrics.connection_failure_count;
   links_by_connection_.erase(link.connection);
   link.connection = ConnectionId::None;
-  link.is_ready = false;
+  link.is_ready = link.is_stalled = false;
   link.is_refused = is_refused;
   link.last_error =
       make_error(reason.code, "node {} at {}: {}", link.node, link.address, reason.message);

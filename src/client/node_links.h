@@ -25,6 +25,8 @@ struct NodeLink {
   ConnectionId connection = ConnectionId::None;
   // The node has answered on this connection, so it runs and has accepted the Hello.
   bool is_ready = false;
+  // The node is late in acknowledging a packet, and has sent no frame since.
+  bool is_stalled = false;
   bool is_refused = false;          // last_error is about credentials or the configuration.
   bool is_foreign = false;          // last_error says that the node belongs to another cluster.
   std::uint32_t failure_count = 0;  // Connections that ended since the node last answered.
@@ -57,6 +59,7 @@ class LinkListener {
   virtual bool handle_message(NodeLink& link, std::string_view payload) = 0;
   // Follows handle_message for the first frame of a connection.
   virtual void handle_link_ready(NodeLink& link) = 0;
+  virtual void handle_link_stall(NodeLink& link) = 0;
   virtual void handle_link_failure(NodeLink& link) = 0;
 };
 
@@ -105,6 +108,7 @@ class NodeLinks final : private TransportHandler {
  private:
   void handle_open(ConnectionId connection) override;
   void handle_frame(ConnectionId connection, std::string_view payload) override;
+  void handle_stall(ConnectionId connection) override;
   void handle_close(ConnectionId connection, const Status& reason) override;
 
   void disconnect_link(NodeLink& link);

@@ -23,6 +23,8 @@ constexpr Duration min_lookup_interval = milliseconds(20);
 constexpr Duration max_lookup_interval = milliseconds(250);
 // H8. It bounds the delay if the watched replica fails silently together with the leader.
 constexpr Duration watched_lookup_interval = milliseconds(1000);
+// During an election, the clients of a replica then send it about 500 lookups per second.
+constexpr Duration lookup_interval_per_watcher = milliseconds(2);
 // H9. The fallback node may have an outdated cluster map, so another one follows it.
 constexpr Duration fallback_duration = milliseconds(5000);
 constexpr Duration idle_link_timeout = milliseconds(5000);
@@ -223,20 +225,7 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     return;
   }
   route.logged_term = std::max(route.logged_term, info.logged_term);
-  const bool confirms_leader =
-      route.leader != nullptr && route.leader->node == info.leader && route.term == info.term;
-  if (!confirms_leader) {
-    end_watch(route);
-  }
-  if (route.lookup_target == &sender) {
-    route.lookup_target = nullptr;
-    // A connection's first lookup starts no watch.
-    if (confirms_leader && &sender != route.leader && sender.is_ready) {
-      COVER_BRANCH("H8_leader_watched");
-      route.watched_replica = &sender;
-      route.next_lookup_time = context_.get_time() + watched_lookup_interval;
-    }
-  }
+  update_watch(route, sender, info);
   if (!info.advice.empty()) [[unlikely]] {
     route.advice = fmt::format("; node {} {}", sender.node, info.advice);
     route.advice_time = context_.get_time();
@@ -317,6 +306,32 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   }
 }
 
+// H8. A few clients poll during an election, which soonest finds a replica that takes part in it.
+// Thousands would keep the replicas from finishing it, and their answers would come so late that
+// the client has already asked another replica.
+void ShardRouter::update_watch(ShardRoute& route, NodeLink& sender, const ShardInfo& info) {
+  const bool confirms_leader =
+      route.leader != nullptr && route.leader->node == info.leader && route.term == info.term;
+  const bool is_crowded = info.watcher_count >= ShardInfo::large_watcher_count;
+  const bool is_awaited = route.lookup_target == &sender;
+  if (is_awaited) {
+    route.lookup_target = nullptr;
+  }
+  // A connection's first lookup starts no watch.
+  if (confirms_leader && &sender != route.leader && sender.is_ready && (is_awaited || is_crowded)) {
+    COVER_BRANCH("H8_leader_watched");
+    route.watched_replica = &sender;
+    route.next_lookup_time = context_.get_time() + watched_lookup_interval;
+  } else if (info.leader == NodeId::None && is_crowded) {
+    route.watched_replica = &sender;
+    route.next_lookup_time =
+        context_.get_time() +
+        std::min(info.watcher_count * lookup_interval_per_watcher, watched_lookup_interval);
+  } else if (!confirms_leader) {
+    end_watch(route);
+  }
+}
+
 void ShardRouter::end_watch(ShardRoute& route) {
   if (std::exchange(route.watched_replica, nullptr) != nullptr) {
     route.next_lookup_time = {};
@@ -336,6 +351,15 @@ void ShardRouter::handle_link_ready(NodeLink& link) {
   for (std::uint32_t index = 0; index < routes_.size(); ++index) {
     if (routes_[index].leader == &link) {
       listener_.handle_leader_ready(ShardId{index});
+    }
+  }
+}
+
+// H8. Over UDP, nothing else shows a crash where ICMP errors are filtered or limited.
+void ShardRouter::handle_link_stall(NodeLink& link) {
+  for (ShardRoute& route : routes_) {
+    if (route.leader == &link && route.call_count != 0) {
+      context_.timers.schedule_now(route.lookup_timer);
     }
   }
 }
@@ -368,7 +392,7 @@ void ShardRouter::check_route(ShardId shard) {
     return;
   }
   Instant due_time = route.watched_replica == nullptr ? route.next_lookup_time : Instant();
-  if (has_connected_leader(route)) {
+  if (has_connected_leader(route) && !route.leader->is_stalled) {
     const Instant frame_time = std::max(route.progress_time, route.leader->frame_time);
     due_time = std::max(due_time, std::min(frame_time + node_silence_timeout,
                                            route.progress_time + shard_silence_timeout));
@@ -399,7 +423,7 @@ bool ShardRouter::send_next_lookup(ShardId shard) {
   const Instant overdue_time = context_.get_time() - min_lookup_interval;
   for (std::size_t count = 0; count < targets.size(); ++count) {
     NodeLink& target = *targets[route.lookup_count++ % targets.size()];
-    if (target.lookup_time > overdue_time && send_lookup(shard, target)) {
+    if (target.lookup_time > overdue_time && !target.is_stalled && send_lookup(shard, target)) {
       return true;
     }
   }

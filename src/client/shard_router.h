@@ -95,9 +95,11 @@ class ShardRouter {
   // The leader of the route's term answered that it no longer leads.
   void forget_leader(ShardId shard);
   void handle_link_ready(NodeLink& link);
+  void handle_link_stall(NodeLink& link);
   void handle_link_failure(NodeLink& link);
 
  private:
+  void update_watch(ShardRoute& route, NodeLink& sender, const ShardInfo& info);
   void end_watch(ShardRoute& route);
   void check_route(ShardId shard);
   bool send_next_lookup(ShardId shard);

@@ -276,8 +276,11 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
   if (ShardLookup lookup; type == ShardLookup::type && decode_frame(payload, lookup) &&
                           to_integer(lookup.shard) <= max_shard_count) {
     ReplicaSet& replicas = worker_.get_replica_set();
+    const std::uint32_t watcher_count =
+        state.has_lookup ? replicas.watch_leader(connection, lookup.shard) : 0;
     replicas.send_shard_info(connection, lookup.shard,
-                             lookup.split_count < replicas.get_shard_table().get_split_count());
+                             lookup.split_count < replicas.get_shard_table().get_split_count(),
+                             watcher_count);
     // A new client would otherwise need one round trip for each shard that this node leads.
     if (!std::exchange(state.has_lookup, true)) {
       if (!lookup.is_from_node) {
@@ -288,8 +291,6 @@ bool InboundConnections::handle_client_frame(ConnectionId connection, Connection
           replica->send_shard_info(connection);
         }
       }
-    } else {
-      replicas.watch_leader(connection, lookup.shard);
     }
     return true;
   }

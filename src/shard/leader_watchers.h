@@ -5,11 +5,12 @@
 #include <utility>
 
 #include "raft/raft_state.h"
+#include "wire/messages.h"
 
 namespace tandemkv {
 
 // H8: the clients that have recently asked this replica for its leader. They are told of the next
-// change, so that they need not poll while that leader is slow.
+// change, so that they need not poll while that leader is slow, or during an election.
 class LeaderWatchers {
  public:
   // Call when connection is told the leader of raft.
@@ -22,13 +23,17 @@ class LeaderWatchers {
     leadership_ = {raft.get_term(), raft.get_leader_node()};
   }
 
+  [[nodiscard]] std::uint32_t get_count() const { return end_times_.size(); }
+
   // Calls notify(connection) for each watcher, and forgets them, if the leader of raft has changed.
   void announce_change(const RaftState& raft, const Clock& clock, const auto& notify) {
     if (end_times_.empty() || leadership_ == std::pair(raft.get_term(), raft.get_leader_node())) {
       return;
     }
-    // A candidacy must not end the watch, or the client would have to poll for its winner.
-    if (leadership_.second == NodeId::None && raft.get_leader_node() == NodeId::None) {
+    // A candidacy must not end the watch, or the client would have to poll for its winner. After
+    // the loss of a leader, many clients would all ask again at once, and so delay the election.
+    if (raft.get_leader_node() == NodeId::None &&
+        (leadership_.second == NodeId::None || get_count() >= ShardInfo::large_watcher_count)) {
       return;
     }
     for (const auto& [connection, end_time] : std::exchange(end_times_, {})) {

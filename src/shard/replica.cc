@@ -112,6 +112,7 @@ void Replica::start_leading() {
     return;
   }
   state_.apply_effect_slice(SIZE_MAX);
+  environment_.admission.record_new_leader();
   leader_ = std::make_unique<ShardLeader>(environment_, raft, *raft_.get_leader(), state_, witness_,
                                           retention_, integrity_);
 }
@@ -124,9 +125,10 @@ void Replica::announce_leader_change() {
                                    });
 }
 
-void Replica::watch_leader(ConnectionId connection) {
+std::uint32_t Replica::watch_leader(ConnectionId connection) {
   announce_leader_change();
   leader_watchers_.add_watcher(connection, get_raft_state(), environment_.clock.get_time());
+  return leader_watchers_.get_count();
 }
 
 // A view drops witness records, so it does not wait. The byte limit bounds the copies to the cache.
@@ -312,9 +314,11 @@ void Replica::handle_message(NodeId sender, const AppendReply& message) {
   }
 }
 
-void Replica::send_shard_info(ConnectionId connection, bool has_splits) const {
+void Replica::send_shard_info(ConnectionId connection, bool has_splits,
+                              std::uint32_t watcher_count) const {
   environment_.info_sender.send_replica_info(connection, get_raft_state(),
-                                             state_.get_committed().get_client_floor(), has_splits);
+                                             state_.get_committed().get_client_floor(), has_splits,
+                                             watcher_count);
 }
 
 SlowReason Replica::record_request(const ClientRequest& request, Operations operations) {

@@ -53,9 +53,10 @@ class Replica {
   void set_placement(std::vector<NodeId> placement);
   // Call after ClusterClock::update_bounds, while samples are requested.
   void handle_time_change();
-  void send_shard_info(ConnectionId connection, bool has_splits = false) const;
-  // H8: sends another ShardInfo if the leader changes soon.
-  void watch_leader(ConnectionId connection);
+  void send_shard_info(ConnectionId connection, bool has_splits = false,
+                       std::uint32_t watcher_count = 0) const;
+  // H8: sends another ShardInfo if the leader changes soon. Returns the number of watchers.
+  std::uint32_t watch_leader(ConnectionId connection);
 
   // Prefetches the objects that are depth pointers away, after those of lower depths.
   static constexpr int max_prefetch_depth = 2;

@@ -36,7 +36,8 @@ void ShardInfoSender::send_placement(ConnectionId connection, ShardId shard,
 }
 
 void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState& replica,
-                                        ClientId client_floor, bool has_splits) const {
+                                        ClientId client_floor, bool has_splits,
+                                        std::uint32_t watcher_count) const {
   const ShardId shard = replica.get_shard();
   if (replica.is_inactive()) {
     send_placement(connection, shard, has_splits);
@@ -55,7 +56,8 @@ void ShardInfoSender::send_replica_info(ConnectionId connection, const RaftState
              .leaderless_ms = leaderless_ms,
              .recent_leaders = list_recent_leaders(replica),
              .advice = get_advice(replica),
-             .logged_term = logged_leaders.empty() ? Term::None : logged_leaders.back().term},
+             .logged_term = logged_leaders.empty() ? Term::None : logged_leaders.back().term,
+             .watcher_count = watcher_count},
             view.position.is_set() ? view.get_voters() : map_.get_placement(shard, shards_),
             has_splits);
 }

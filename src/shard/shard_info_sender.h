@@ -27,7 +27,7 @@ class ShardInfoSender {
   // those of the table.
   void send_placement(ConnectionId connection, ShardId shard, bool has_splits = false) const;
   void send_replica_info(ConnectionId connection, const RaftState& replica, ClientId client_floor,
-                         bool has_splits = false) const;
+                         bool has_splits = false, std::uint32_t watcher_count = 0) const;
   [[nodiscard]] StrongOnlyFields get_strong_only_fields() const {
     return {map_.settings.version, config_.strong_only_fields};
   }

@@ -160,6 +160,8 @@ struct NodeAddress {
 // Also sent unasked before a NotLeader reply.
 struct ShardInfo {
   static constexpr MessageType type = MessageType::ShardInfo;
+  // H8: this many clients that poll at the shortest interval load a shard like its requests.
+  static constexpr std::uint32_t large_watcher_count = 32;
   ShardId shard{};
   Term term = Term::None;
   // The leader of term. None if the sender knows of none that is alive.
@@ -182,6 +184,9 @@ struct ShardInfo {
   TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
   std::string_view advice;     // What an operator may have to do before the shard serves, or empty.
   Term logged_term = Term::None;  // N6: the last of recent_leaders whose entry has committed.
+  // H8: the clients to which the sender announces the next leader, if the receiver has just become
+  // one of them. Otherwise 0.
+  std::uint32_t watcher_count = 0;
   // SP8: those of the sender's table, in the answer to a lookup that has fewer. Otherwise empty.
   std::vector<KeyHash> split_hashes;
 
@@ -193,6 +198,7 @@ struct ShardInfo {
     visit.visit_added(self.recent_leaders);
     visit.visit_added(self.advice);
     visit.visit_added(self.logged_term);
+    visit.visit_added(self.watcher_count);
     visit.visit_added_if(!self.split_hashes.empty(), self.split_hashes);
   }
 };

@@ -207,24 +207,26 @@ bool ReplicaSet::run_timers() {
   return !due_replicas_.empty();
 }
 
-void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard, bool has_splits) const {
+void ReplicaSet::send_shard_info(ConnectionId connection, ShardId shard, bool has_splits,
+                                 std::uint32_t watcher_count) const {
   if (const Replica* replica = find_replica(shard)) {
-    replica->send_shard_info(connection, has_splits);
+    replica->send_shard_info(connection, has_splits, watcher_count);
   } else {
     environment_.info_sender.send_placement(connection, shard, has_splits);
   }
 }
 
 // The clients of the moved keys pause until they find the child's leader, so they must not poll.
-void ReplicaSet::watch_leader(ConnectionId connection, ShardId shard) {
+std::uint32_t ReplicaSet::watch_leader(ConnectionId connection, ShardId shard) {
   constexpr std::size_t max_child_watcher_count = 65536;  // The others poll.
   if (Replica* const replica = find_replica(shard); replica == nullptr) {
     if (!may_open_replica(shard) && child_watchers_.size() < max_child_watcher_count) {
       child_watchers_[connection] = shard;
     }
   } else if (replica->get_leader() == nullptr) {
-    replica->watch_leader(connection);
+    return replica->watch_leader(connection);
   }
+  return 0;
 }
 
 bool ReplicaSet::send_commit_notice(ConnectionId connection, const CommitNotice& write) const {

@@ -54,9 +54,10 @@ class ReplicaSet {
   void confirm_map();
   [[nodiscard]] bool is_map_confirmed() const { return is_map_confirmed_; }
   [[nodiscard]] bool has_suspended_replica() const;
-  void send_shard_info(ConnectionId connection, ShardId shard, bool has_splits = false) const;
-  // H8, also for the child that this node is about to create.
-  void watch_leader(ConnectionId connection, ShardId shard);
+  void send_shard_info(ConnectionId connection, ShardId shard, bool has_splits = false,
+                       std::uint32_t watcher_count = 0) const;
+  // H8, also for the child that this node is about to create. Returns ShardInfo::watcher_count.
+  std::uint32_t watch_leader(ConnectionId connection, ShardId shard);
   // SP8: the ids below it exist, or are about to.
   [[nodiscard]] std::uint32_t count_known_shard_ids() const {
     return to_integer(shards_.get_metadata_shard()) + 1 +

@@ -1,5 +1,6 @@
 // Requests that meet truncated values, and the admission of requests that need a load (B2).
 
+#include "simulator/request_generator.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -159,6 +160,44 @@ TEST_F(CacheScenario, RefusesLoadWhileOldestLoadExceedsQuarterOfTimeout) {
             large_value);
   EXPECT_TRUE(wait_for_reply(first_reply).is_ok());
   EXPECT_TRUE(leader.get_node().get_worker().get_cache_account().load_start_times.empty());
+}
+
+class LoadQueueScenario : public CacheScenario {
+ protected:
+  // Returns the error of a load that follows 70 others, which have waited for 200 ms.
+  ErrorCode load_behind_queue(bool has_new_leader) {
+    start_cluster();
+    std::vector<TestSession> sessions(71);
+    std::ranges::generate(sessions, [&] { return open_session(); });
+    const auto make_key = [&](std::size_t index) {
+      return make_shard_key(std::to_string(index), first_shard, options_.shard_count);
+    };
+    for (std::size_t index = 0; index < sessions.size(); ++index) {
+      execute_request(sessions[index], Request().set_field(make_key(index), "save", large_value));
+    }
+    write_and_truncate_values();
+    run_for(3s);
+    if (has_new_leader) {
+      wait_for_leader().stop_process(Failure::ProcessCrash);
+    }
+    wait_for_leader().get_storage().set_latency(400ms, 400ms);
+    const auto make_read = [&](std::size_t index) {
+      return Request(Causal).get_field(make_key(index), "save").set_timeout(2s);
+    };
+    for (std::size_t index = 1; index < sessions.size(); ++index) {
+      submit_request(sessions[index], make_read(index));
+    }
+    run_for(200ms);
+    return execute_request(sessions[0], make_read(0)).status.code;
+  }
+};
+
+TEST_F(LoadQueueScenario, RefusesLoadBehindStandingQueue) {
+  EXPECT_EQ(load_behind_queue(/*has_new_leader=*/false), ErrorCode::Overloaded);
+}
+
+TEST_F(LoadQueueScenario, NewLeaderQueuesLoadsForLonger) {
+  EXPECT_EQ(load_behind_queue(/*has_new_leader=*/true), ErrorCode::Ok);
 }
 
 TEST_F(CacheScenario, KeepsReloadedValueOnlyAfterSecondRead) {

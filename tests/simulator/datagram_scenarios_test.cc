@@ -96,7 +96,7 @@ TEST_F(DatagramScenario, IcmpErrorStartsFailoverAtOnce) { EXPECT_LT(measure_fail
 
 TEST_F(DatagramScenario, LookupStartsFailoverWithoutIcmp) {
   options_.datagrams->has_icmp = false;
-  EXPECT_LT(measure_failover(), 200ms);
+  EXPECT_LT(measure_failover(), 80ms);
 }
 
 }  // namespace

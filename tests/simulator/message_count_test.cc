@@ -121,6 +121,32 @@ TEST_F(MessageCountTest, ClientsOfSlowLeaderSendFewLookupsAndReports) {
   EXPECT_TRUE(leader.is_leader(first_shard));
 }
 
+TEST_F(MessageCountTest, ManyClientsSendFewLookupsDuringASlowElection) {
+  constexpr int client_count = 600;
+  start_cluster();
+  std::vector<TestSession> sessions(client_count);
+  std::ranges::generate(sessions, [&] { return open_session(); });
+  SimulatedNode& leader = wait_for_leader();
+  const auto lookup_count = count_messages<ShardLookup>(accept_any_message);
+  const FilterId filter = filter_messages<VoteRequest>(FilterAction::Drop, accept_any_message);
+  leader.stop_process(Failure::PowerLoss);
+  std::vector<PendingReply> replies;
+  // Some clients ask before the followers have noticed the failure, and some afterwards.
+  for (const TestSession& session : sessions) {
+    replies.push_back(submit_request(session, make_get(Consistency::Causal, "position")));
+    run_for(1ms);
+  }
+  run_for(400ms);
+  get_network().remove_filter(filter);
+  wait_for_leader();
+  run_for(100ms);
+
+  for (const PendingReply& reply : replies) {
+    EXPECT_TRUE(reply->has_value() && reply->value().is_ok());
+  }
+  EXPECT_LE(*lookup_count, 4 * client_count);
+}
+
 TEST_F(MessageCountTest, ClientThatWatchesFollowerLearnsOfNewLeaderBeforeItsNextLookup) {
   start_cluster();
   const TestSession session = open_session();

@@ -335,13 +335,21 @@ bool AdmissionControl::admit_to_waiting_pool(const AdmissionRequest& admission_r
   return true;
 }
 
+// A new leader may have to load every record in use. That queue ends by itself, so it is no sign of
+// an overload.
+void AdmissionControl::record_new_leader() {
+  constexpr Duration cold_cache_duration = std::chrono::seconds(3);
+  cold_cache_end_time_ = clock_.get_time() + cold_cache_duration;
+}
+
 // Loads beyond the store's capacity would queue until each finished after its request's timeout.
 bool AdmissionControl::has_load_capacity(const ClientRequest& request) const {
   if (cache_.load_start_times.empty()) {
     return true;
   }
   Duration max_age = std::chrono::milliseconds(request.timeout_ms) / 4;
-  if (cache_.load_start_times.size() > FairQueue::min_length_limit) {
+  if (cache_.load_start_times.size() > FairQueue::min_length_limit &&
+      clock_.get_time() >= cold_cache_end_time_) {
     max_age = std::min(max_age, FairQueue::get_target_delay(request.timeout_ms));
   }
   return clock_.get_time() - cache_.load_start_times.front() <= max_age;

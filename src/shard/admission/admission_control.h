@@ -84,6 +84,8 @@ class AdmissionControl {
   // is_large: the request is above max_usual_request_bytes.
   [[nodiscard]] bool has_backlog_capacity(AdmissionClass admission_class, bool is_large,
                                           const ShardBacklog& backlog) const;
+  // B2: call when a replica of the node becomes a leader.
+  void record_new_leader();
   // U3: the cache is well above its limit, as it becomes if records grow that it cannot evict.
   [[nodiscard]] bool is_cache_overfull() const;
   // False if a follower must ignore entries of this total size. The leader then sends them again.
@@ -168,6 +170,7 @@ class AdmissionControl {
   std::size_t reserved_disk_bytes_ = 0;
   std::map<ShardId, DiskDeficit> disk_deficits_;
   std::int64_t last_refused_bytes_ = 0;
+  Instant cold_cache_end_time_ = Instant::min();
 };
 
 }  // namespace tandemkv
