@@ -261,7 +261,7 @@ def print_lateness(machines: list[MachineLog], window: Window) -> None:
 
 def print_latencies(directory: Path, phases: list[str]) -> None:
     report = read_json_files(directory, "report")[0]
-    print_heading("Phase", "Players' causal p50; p99, ms", "Transaction",
+    print_heading("Phase", "Players' causal p50; p99, ms", "Strong",
                   "Median probe p50; p80; p99", "Failed, of all operations")
     for phase in phases:
         probes = read_json_files(directory, f"probe-{phase}")
@@ -269,13 +269,13 @@ def print_latencies(directory: Path, phases: list[str]) -> None:
         rows = [group[path] for group in groups.values() for path in ("causal", "strong")
                 if path in group]
         print_row(phase, format_latencies(groups["players"]["causal"]),
-                  format_latencies(groups["players"]["transaction"]),
+                  format_latencies(groups["players"]["strong"]),
                   "; ".join(f"{get_percentile([probe[name] for probe in probes], 50) / 1000:.1f}"
                             for name in ("p50_us", "p80_us", "p99_us") if probes),
                   f"{sum(row['failed_count'] for row in rows):,} of "
                   f"{sum(row['count'] for row in rows):,}")
     print()
-    for step in ("purchase.0", "trade.1", "change_player.1"):
+    for step in sorted(report["steps"].keys() & {"purchase.0", "trade.1", "change_player.1"}):
         print(f"{step} p50; p99, ms: {format_latencies(report['steps'][step])}")
     for name in ("fast_path_ratio", "conflict_free_fast_path_ratio", "max_unavailable_ms",
                  "late_worker_count", "audit_scope",

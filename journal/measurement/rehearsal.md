@@ -6,3 +6,4 @@
 2. Which machine causes each failed request, at the full run's machine size and load per machine? Do generators of one core suffice? One machine has no tunnel and no stolen time. A tenth of the full run answers this.
 3. With the polling fixed, does the hottest shard fail over within 1 s, and do servers of three cores carry it at twice its rate? The collapse needs the tunnel's cost per packet. The same tenth answers this.
 4. Above 256 machines, the tunnel connects on demand, and a fault can take half a minute to reach all machines. Do the steps and the timers still work, with ten machines lost? 276 machines answer this.
+5. Does a handover at 30% of stolen time, instead of 45%, move too many leaderships? Only these hosts steal that much. The tenth answers this.

@@ -65,6 +65,7 @@ void FitnessMonitor::measure_loop() {
 // H2. journal/network/leader-placement.md has the reasons for the limits.
 bool FitnessMonitor::is_short_of_cpu() const {
   constexpr double min_wait_percent = 45;
+  constexpr double min_stolen_percent = 30;
   constexpr std::uint32_t max_peer_busy_percent = 60;
   constexpr double min_peer_cpu_percent = 5;
   const NodeLoad& load = links_.get_own_state().load;
@@ -74,13 +75,14 @@ bool FitnessMonitor::is_short_of_cpu() const {
                static_cast<double>(load.request_rate) /
                    static_cast<double>(std::max(peers_.request_rate, min_shard_load)));
   const bool is_reported = get_fitness() == Fitness::ShortOfCpu;
-  const auto reaches_limit = [&](std::uint32_t percent, std::uint32_t peer_percent) {
-    const double limit = std::max(min_wait_percent, std::max(3.0, 2 * work_ratio) * peer_percent);
+  const auto reaches_limit = [&](std::uint32_t percent, std::uint32_t peer_percent,
+                                 double min_percent) {
+    const double limit = std::max(min_percent, std::max(3.0, 2 * work_ratio) * peer_percent);
     return percent >= (is_reported ? limit / 2 : limit);
   };
   // While a hypervisor takes the cores, packets queue before they wake the loop, which seems idle.
-  return (reaches_limit(load.cpu_wait_percent, peers_.peak_cpu_wait_percent) ||
-          reaches_limit(load.stolen_percent, peers_.stolen_percent)) &&
+  return (reaches_limit(load.cpu_wait_percent, peers_.peak_cpu_wait_percent, min_wait_percent) ||
+          reaches_limit(load.stolen_percent, peers_.stolen_percent, min_stolen_percent)) &&
          (is_reported ||
           (peers_.live_peer_count > 0 && peers_.busy_percent <= max_peer_busy_percent));
 }

@@ -144,7 +144,7 @@ TEST_F(MessageCountTest, ManyClientsSendFewLookupsDuringASlowElection) {
   for (const PendingReply& reply : replies) {
     EXPECT_TRUE(reply->has_value() && reply->value().is_ok());
   }
-  EXPECT_LE(*lookup_count, 4 * client_count);
+  EXPECT_LE(*lookup_count, 2 * client_count);
 }
 
 TEST_F(MessageCountTest, ClientThatWatchesFollowerLearnsOfNewLeaderBeforeItsNextLookup) {

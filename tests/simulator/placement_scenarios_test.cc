@@ -255,6 +255,18 @@ TEST_F(PlacementScenario, NodeShedsItsLeadershipsOnlyIfItsHostTakesMoreThanThose
   EXPECT_EQ(count_failed_requests(), 0);
 }
 
+// A host takes less from a node that leads nothing, so the verdict must outlast that.
+TEST_F(PlacementScenario, NodeWhoseHostTakesAThirdLeadsNothingUntilThatHasHalved) {
+  start_with_client();
+  get_node(1).set_stolen_share(0.35);
+  read_players(8s);
+  EXPECT_THAT(count_leaderships(), ElementsAre(0, 10, 10, 10, 10));
+
+  get_node(1).set_stolen_share(0.2);
+  read_players(15s);
+  EXPECT_EQ(count_leaderships().front(), 0);
+}
+
 // The hosts are equal, and take more from the node that has the only busy shard.
 TEST_F(PlacementScenario, NothingMovesIfOwnWorkExplainsShortageOfCpu) {
   options_.shard_count = 1;
