@@ -121,17 +121,24 @@ TEST_F(MessageCountTest, ClientsOfSlowLeaderSendFewLookupsAndReports) {
   EXPECT_TRUE(leader.is_leader(first_shard));
 }
 
-TEST_F(MessageCountTest, ManyClientsSendFewLookupsDuringASlowElection) {
+class SlowElectionScenario : public ScenarioTest, public testing::WithParamInterface<Failure> {};
+
+// After a power loss, most clients ask before the followers have noticed it. Polling every 20 ms
+// would take 35 lookups per client.
+TEST_P(SlowElectionScenario, ManyClientsSendFewLookups) {
   constexpr int client_count = 600;
   start_cluster();
   std::vector<TestSession> sessions(client_count);
   std::ranges::generate(sessions, [&] { return open_session(); });
   SimulatedNode& leader = wait_for_leader();
   const auto lookup_count = count_messages<ShardLookup>(accept_any_message);
+  const auto loss_notice_count =
+      count_messages<ShardInfo>([](const Envelope&, const ShardInfo& info) {
+        return info.leader == NodeId::None && info.watcher_count == 0;
+      });
   const FilterId filter = filter_messages<VoteRequest>(FilterAction::Drop, accept_any_message);
-  leader.stop_process(Failure::PowerLoss);
+  leader.stop_process(GetParam());
   std::vector<PendingReply> replies;
-  // Some clients ask before the followers have noticed the failure, and some afterwards.
   for (const TestSession& session : sessions) {
     replies.push_back(submit_request(session, make_get(Consistency::Causal, "position")));
     run_for(1ms);
@@ -144,8 +151,12 @@ TEST_F(MessageCountTest, ManyClientsSendFewLookupsDuringASlowElection) {
   for (const PendingReply& reply : replies) {
     EXPECT_TRUE(reply->has_value() && reply->value().is_ok());
   }
-  EXPECT_LE(*lookup_count, 2 * client_count);
+  EXPECT_LE(*lookup_count, 8 * client_count);
+  EXPECT_LT(*loss_notice_count, client_count / 10);
 }
+
+INSTANTIATE_TEST_SUITE_P(, SlowElectionScenario,
+                         testing::Values(Failure::ProcessCrash, Failure::PowerLoss));
 
 TEST_F(MessageCountTest, ClientThatWatchesFollowerLearnsOfNewLeaderBeforeItsNextLookup) {
   start_cluster();

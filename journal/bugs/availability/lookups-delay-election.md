@@ -22,5 +22,5 @@ With many watchers and no majority, a client can need 2 s to hear from both live
 
 ## Results
 
-`ManyClientsSendFewLookupsDuringASlowElection` has 600 clients and an election that is blocked for 1 s. It fails without either half of the change.
+`SlowElectionScenario` has 600 clients and an election that is blocked for 1 s. Without the longer interval they send 32,800 lookups after a crash, against fewer than 4,800 with it.
 In the second rehearsal, the same fault failed only 25 requests, all `rolled_back`, and the longest outage was 827 ms. Its servers had a third core, so that run does not show this change alone.
