@@ -29,7 +29,7 @@ MAX_PROBE_COUNT = 20
 ECHO_PORT_OFFSET = -1
 METRICS_PORT_OFFSET = 100
 # Each poll is a new process, whose first connection costs a node a certificate handshake.
-MAX_POLLS_PER_SECOND = 50
+MAX_POLLS_PER_SECOND = 100
 WAIT_TIMEOUT_SECONDS = 1800
 ROLES = ("server", "generator", "observer")
 OMITTED_REPORT_MEMBERS = ("timeline", "shards", "resources", "steps", "paths", "phases")
@@ -214,6 +214,7 @@ class ScaleRun:
 
     def generate_load(self) -> int:
         options = self.options
+        time.sleep(self.role_index / MAX_POLLS_PER_SECOND)
         self.wait_for_field("accounts:loaded", "complete")
         history_path = options.data_directory / f"{options.run_id}-history.jsonl"
         failures_path = options.data_directory / f"{options.run_id}-failures.jsonl"
