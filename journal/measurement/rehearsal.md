@@ -63,3 +63,5 @@ Surviving 72% takes about three times the cores, which 1,000 machines with 2,048
   So 1.5 median round trips cannot be reached on this network.
 - **The fast path** had 59 to 63% of the strong writes, and 70 to 75% of those without conflicts. It has about 72% and 88% on loopback.
 - **Above 256 machines,** a partition took 1.7 s to apply and 3.3 s to heal. No step failed.
+- **200 nodes on one machine** took 0.81 to 0.83 times the CPU time per operation of 0.3.3, in three alternating runs of 6 s at 6,000 operations/s, on 12 cores that they nearly filled.
+  0.3.3 had taken 1.22 to 1.24 times that of 0.2.0, so the two are now about equal. 0.2.0 itself was not run again. At 15,000 operations/s both builds saturated the cores.
