@@ -28,7 +28,7 @@ A figure is the median of the p99s of 100 ms, which ignores rare stalls. Strong 
 | Design | Longest step with 2,000 clients |
 |---|---|
 | Encode all clients at once | 1.1 to 1.7 ms, and three copies of all encodings of a batch when that is submitted |
-| Copy the control state, and encode it in the store's thread | About 0.5 ms by its samples, under the trace's overload |
+| Copy the control state, and encode it in the store's thread (`88c59931`, replaced in `d13759e8`) | About 0.5 ms by its samples, under the trace's overload |
 | Encode 129 slots per slice, and a client that has not had its turn before it changes. The store's thread sorts and copies (chosen) | An estimated 40 µs |
 
 **The guess that a copy is one `memcpy` of 256 KiB was wrong.** Most of its samples were in the copy constructor itself, so in the hash maps beside the slots. It also grew with the clients, of which a deployment has ten times as many.
@@ -52,7 +52,24 @@ One run of each workload, of 180 and 108 s, with the copying capture. Each cell 
 | As the first, with all nodes' WAL writes at the same instants | 0.70; 3.3 (27.3, 3.7, 3.5) | 0.64; 5.1 (36.4, 4.7, 2.7) |
 
 A thread's time includes the interrupts that hit it, and a loop that is interrupted less batches less, so the costs do not add up to a constant.
-`choose_cores` returns to the first variant when the store takes a quarter of the loop's core, when the WALs would take 70% of the spare cores, or when another program fills those.
+
+A second run on another VM, with the sliced capture and other work on the loop and the recipes. `peak_recipes.toml` at 24,000 per core for 75 s held both limits over all five variants together, with 0.90; 4.3 and three checkpoints per node.
+
+| Variant | p99 | Causal requests above 1 ms |
+|---|---|---|
+| The product | 0.70; 3.1 | 0.54% |
+| With the long slices of write-back and freeing | 0.70; 3.1 | 0.60% |
+| With all clients encoded in one step, but sorted in the store's thread | 0.70; 3.1 | 0.58% |
+| The store may also use the sixth core, with a time slice of 600 µs that it checks every 100 µs | 0.70; 4.1 | 0.47% |
+| The old placement | 0.96; 4.1 | 1.87% |
+
+**So the placement is the only large gain. The shorter slices and the sliced capture are within the noise**, and stay because they bound a step, also with ten times the clients. The slower filling of segments was not timed alone.
+
+**A full run of `peak.toml` at 29,333 per core failed:** the loops were saturated, and 1.7% of the operations failed. The host stole 0.35 cores, and `perf` sampled at 900 Hz; there was no control.
+The loop took 25.5 µs per operation, which is 89% of its core, and the store the remaining tenth, while the sixth core was 60% idle. The rule for a saturated loop below followed from that, and was not timed on an idle VM.
+To hold that rate, the loop must take about 24 µs with the store's 1.8 beside it. `HeapReserve` also blocked the sixth core for up to 10 ms there, while the backlog grew.
+
+`choose_cores` returns to the old placement when the loop and the store leave less than 2% of their core, when the store takes a quarter of it, when the WALs would take 70% of the spare cores, or when another program fills those.
 
 In one run on the busy VM, a loop had taken the last core, because a lower one was busy at its start. It stayed there beside a spare core that was 58% idle, and had 2,908 of the cluster's 3,279 iterations above 0.9 ms.
 Interrupts do not count as a wait, so no rule moved it. A loop now leaves the last core when another is free, at most once a minute.

@@ -70,9 +70,21 @@ On an idle VM, against the parent of `de24c20d`, whose loops are not pinned on f
 | Saves of 30 KB far beyond capacity, tmpfs: completed per second | 4,417; 5,618; 6,043 | **3,759; 5,512; 5,309** |
 
 **On the shared disk it gains nothing, and loses near saturation.** The suspected cause is that one loop is pinned to the core that takes the interrupts and the kworkers of all five WALs, about 6,800 syncs per second,
-where unpinned loops took turns. [Later runs](../measurement/capacity.md) confirmed that this core is saturated. Machines with their own disks would not have it. The next steps are to run without that core, to make fewer syncs ([wal-io](wal-io.md)), and to unpin all loops when one core is that unequal.
+where unpinned loops took turns. [Later runs](../measurement/capacity.md) confirmed that this core is saturated. Machines with their own disks would not have it. [Fewer syncs](wal-io.md#fewer-writes-on-a-crowded-core) later halved the causal p99 there, and unpinning the loops doubled it.
 
 **Overloaded saves are 2 to 15% slower.** The cores are 4.8 to 4.9 busy instead of 5.0, and a loop that never waits for the store sends more packets per save. A cap of a third with short slices lost 14 to 16%, on a busy VM.
+
+**That is not resolved.** Later runs on a busy VM, with 18,000 saves of 30 KB offered per second for 30 s on tmpfs, completed 13,556, 16,506 and 10,181 per second with `3fa47af`, and alternately 10,063, 10,860 and 11,755.
+The store's congestion pause took parked time for a slow disk. That is fixed, but switching the fix within one run showed no clear gain (10,516 against 10,308).
+Two more runs switched between these variants, every 2 and 5 s:
+
+| Variant | Saves per second |
+|---|---|
+| The highest share is a half; two thirds; three quarters | 13,234; 13,033; 12,997 |
+| Pinned; no thread pinned; a share of four fifths | 9,928; 9,741; 8,958 |
+| Loops pinned, and the store on any core | 11,566 |
+
+The last gains because a thread is not gated on another node's core, where it delays that loop for a tick. So it is not in the product. It would need a gate that the nodes of a machine share.
 
 ## What failed
 

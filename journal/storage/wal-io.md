@@ -113,3 +113,28 @@ An idle VM, three runs of 14 s each, five nodes on five cores, with clients on T
 
 500 µs gains nothing in these shapes. The interval hardly sets the rate. The probable reason: with fewer than about 4,000 strong requests per second, `BatchTimer` takes the waiters for one sequential caller, and starts a write for each.
 Telling callers apart by their connections might save a third of the writes. It is not built. The cost is per write, so the copy and the checksum were left alone.
+
+## Fewer writes on a crowded core
+
+The guess above was wrong for the dense shape: the interval did set the rate, since twice a write was often only 0.6 ms. A write costs its thread about 90 µs, of which 18 notify the virtual disk and 15 switch contexts; no other function has more than 5%.
+Each node has five or more waiters per millisecond, as a leader or a witness, so choosing which replicas write early would save no write. Only a longer interval does.
+
+Five nodes on five cores with one disk and datagrams. One run per column, which [switched between the variants](long-steps.md#method). Cells have the causal and the strong p99 in ms, and the WAL thread's µs per operation.
+
+| Interval | `peak.toml`, 20,000 per core, busy VM † | `peak_recipes.toml`, 20,000 per core, idle VM | `peak.toml`, 28,000 per core, idle VM |
+|---|---|---|---|
+| Twice a write, at most 1 ms | 1.02; 3.6 (6.6) | 1.28; 4.6 (6.0) | 4.1; 11 (3.8) |
+| 1 ms | | 1.15; 4.6 (5.7) | 3.8; 11 (3.8) |
+| **1.5 ms (chosen)** | 0.51; 3.6 (3.8) | 0.90; 3.8 (4.6) | 3.1; 9.2 (3.1) |
+| 2 ms | 0.48; 4.1 (3.0) | 0.77; 4.1 (4.2) | 1.7; 5.6 (2.8) |
+| 2 ms, also for log entries † | | 0.83; 4.6 (3.6) | 1.4; 5.6 (2.5) |
+| 1.5 ms, at the same instants on all nodes | 0.51; 3.8 (3.5) | | |
+| The first, with no loop pinned | 2.3; 6.7 (5.4) | | |
+
+† Log entries waited as long, which breaks the bound of `batch_window`. In the product only witness records do, and an entry starts a write within 1 ms.
+
+2 ms is better beyond the limits, but leaves less of the strong limit to a real network. The strong median rises by 0.25 ms at 1.5 ms. With a sixth core the longer interval [cost the recipes 1 ms of strong p99](long-steps.md#placement),
+so it applies only while the WAL's thread has no other core and the two use half of it. Callers that mostly wait for the WAL would only be slowed, so it also needs four causal requests per strong one (`WriteSpacing`).
+
+**Five cores still do not beat six,** and no full run was made on them. The guess that they would serve a fifth more per core ignored that the sixth core's work moves to the loops: at 28,000 per core they were 98% busy.
+Longer checkpoint cycles were not tried, since the store's cost for deferred effects does not depend on them, and a restart would replay more.

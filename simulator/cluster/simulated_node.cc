@@ -59,7 +59,8 @@ Status SimulatedNode::try_start_process() {
     return DiskLimiter::Budgets{budget, budget};
   });
   node_->get_fitness_monitor().set_loop_time_source([this] {
-    return LoopTimes{process_.get_idle_time(), process_.get_cpu_time(), stolen_share_};
+    return LoopTimes{process_.get_idle_time(), process_.get_cpu_time(), stolen_share_,
+                     is_core_crowded_};
   });
   if (has_admin_service_) {
     admin_service_.emplace(*node_);

@@ -59,6 +59,7 @@ class SimulatedNode {
   [[nodiscard]] Host& get_host() const { return host_; }
   // Only what the node measures; it does not slow the process.
   void set_stolen_share(double share) { stolen_share_ = share; }
+  void set_core_crowded(bool is_crowded) { is_core_crowded_ = is_crowded; }
   Process& get_process() { return process_; }
   [[nodiscard]] const Process& get_process() const { return process_; }
   MemoryBudget& get_memory_budget() { return memory_budget_; }
@@ -97,6 +98,7 @@ class SimulatedNode {
   const NodeId id_;
   const bool has_admin_service_;
   double stolen_share_ = 0;
+  bool is_core_crowded_ = false;
   const Observer observer_;
   Process process_;
   Host& host_;

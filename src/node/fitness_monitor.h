@@ -14,7 +14,8 @@ namespace tandemkv {
 struct LoopTimes {
   Duration idle_time{};  // In which it had nothing to do.
   Duration cpu_time{};
-  double stolen_share = 0;  // No total: what a hypervisor now takes of the node's cores.
+  double stolen_share = 0;       // No total: what a hypervisor now takes of the node's cores.
+  bool is_core_crowded = false;  // Likewise; see CoreChoice.
 };
 
 // H1: decides whether this node is fit to lead, and publishes that to its replicas and its peers.
@@ -28,6 +29,7 @@ class FitnessMonitor {
   void run_timers(Duration lateness);
 
   [[nodiscard]] Fitness get_fitness() const { return links_.get_own_state().fitness; }
+  [[nodiscard]] bool is_core_crowded() const { return loop_times_.is_core_crowded; }
   // Returns why the node avoids leaderships, or an empty string.
   [[nodiscard]] std::string describe_problem() const;
   // Returns an empty string unless the event loop is saturated.

@@ -255,6 +255,8 @@ void Node::run_timers(Duration lateness) {
   disk_voucher_.run_timers();
   links_.run_timers(lateness);
   fitness_.run_timers(lateness);
+  group_commit_.set_writes_spaced(
+      write_spacing_.should_space_writes(fitness_.is_core_crowded(), get_counters()));
   cluster_clock_.update_bounds();
   const DiskCondition disk_condition = links_.get_own_state().disk.condition;
   const std::uint64_t write_rate = links_.get_own_state().write_rate;

@@ -6,6 +6,7 @@
 #include "node/disk_voucher.h"
 #include "node/fitness_monitor.h"
 #include "node/inbound_connections.h"
+#include "node/write_spacing.h"
 
 namespace tandemkv {
 
@@ -122,6 +123,7 @@ class Node {
   const WorkerEnvironment environment_;
   Worker worker_;
   FitnessMonitor fitness_;
+  WriteSpacing write_spacing_;
   MapFollower map_follower_;
   NodeIdentity identity_;
   DiskVoucher disk_voucher_;

@@ -17,11 +17,15 @@ constexpr double max_run_share_to_join = 0.6;
 constexpr double max_run_share_to_stay = 0.7;
 // The loop waits while its node's other threads run on its core, and for the context switches.
 constexpr double loop_wait_per_sibling_run_time = 1.5;
+constexpr double min_crowded_run_share = 0.5;
 constexpr double min_wal_free_share = 0.1;
 // A late checkpoint gets a third of a busy loop's core (SliceBudget), and then needs the others
 // too.
 constexpr double max_store_share_to_join = 0.15;
 constexpr double max_store_share_to_stay = 0.25;
+// A saturated loop needs the store's time too.
+constexpr double max_loop_share_to_separate = 0.85;
+constexpr double max_separate_core_share = 0.98;
 
 std::optional<unsigned> choose_loop_core(const MachineSample& sample) {
   const double wait_share =
@@ -56,7 +60,9 @@ bool can_separate_wal_from_store(const MachineSample& sample, std::size_t spare_
                             static_cast<double>(spare_core_count),
                         is_separate) &&
          sample.store_run_share <=
-             (is_separate ? max_store_share_to_stay : max_store_share_to_join);
+             (is_separate ? max_store_share_to_stay : max_store_share_to_join) &&
+         (is_separate ? sample.loop_run_share + sample.store_run_share <= max_separate_core_share
+                      : sample.loop_run_share <= max_loop_share_to_separate);
 }
 
 }  // namespace
@@ -86,6 +92,8 @@ CoreChoice choose_cores(const MachineSample& sample) {
   if (!pinned.loop_core || sample.node_count > core_count) {
     return unpinned;
   }
+  pinned.is_core_crowded = background_count == 0 &&
+                           sample.loop_run_share + sample.wal_run_share >= min_crowded_run_share;
   pinned.separates_wal_from_store =
       !pinned.is_wal_on_loop_core && can_separate_wal_from_store(sample, background_count);
   pinned.background_cores.insert(

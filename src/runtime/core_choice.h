@@ -39,6 +39,7 @@ struct CoreChoice {
   // The threads that write the store get only loop_core, and the WAL's only the other
   // background_cores.
   bool separates_wal_from_store = false;
+  bool is_core_crowded = false;  // The loop is busy, and the WAL's thread has no other core.
 
   bool operator==(const CoreChoice&) const = default;
 };

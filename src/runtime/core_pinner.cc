@@ -153,6 +153,7 @@ void CorePinner::revise_choice(MachineSample sample) {
     claims_.remove_claim(*choice_.loop_core);
   }
   choice_ = std::move(choice);
+  is_core_crowded_ = choice_.is_core_crowded;
 }
 
 std::vector<unsigned> CorePinner::list_chosen_cores(pid_t thread_id) const {

@@ -30,6 +30,7 @@ class CorePinner {
 
   // The share of the last sample's time that a hypervisor took from the cores of the process.
   [[nodiscard]] double get_stolen_share() const { return stolen_share_; }
+  [[nodiscard]] bool is_core_crowded() const { return is_core_crowded_; }
 
  private:
   struct CoreTicks {
@@ -73,6 +74,7 @@ class CorePinner {
   std::chrono::microseconds process_time_{};
   std::map<unsigned, CoreTicks> core_ticks_;
   std::atomic<double> stolen_share_ = 0;
+  std::atomic<bool> is_core_crowded_ = false;  // As in choice_.
   // It only sleeps, and is never pinned, so its cores are those that a cpuset or taskset allows.
   std::atomic<pid_t> unpinned_thread_id_ = 0;
   std::jthread unpinned_thread_;

@@ -257,7 +257,7 @@ Status run_server(const ClusterConfig& config, const ServerOptions& options) {
   set_thread_priority(ThreadPriority::EventLoop);
   (*node)->get_fitness_monitor().set_loop_time_source([&] {
     return LoopTimes{loop.get_idle_time(), read_system_clock(CLOCK_THREAD_CPUTIME_ID),
-                     core_pinner.get_stolen_share()};
+                     core_pinner.get_stolen_share(), core_pinner.is_core_crowded()};
   });
   if (Status status = options.loop_core ? pin_thread(*options.loop_core) : Status();
       !status.is_ok()) {

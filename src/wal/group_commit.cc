@@ -10,6 +10,7 @@ namespace {
 
 // A write takes about 70 us of CPU time, so waiting longer than this would save little.
 constexpr Duration max_write_interval = std::chrono::milliseconds(1);
+constexpr Duration spaced_write_interval = std::chrono::microseconds(1500);
 // A disk takes longer for these bytes than for the sync, so a larger batch saves little either.
 constexpr std::size_t max_waiting_bytes = 512 * kibibyte;
 // About the time of a commit by the followers, so an earlier one would seldom be the faster path.
@@ -31,22 +32,23 @@ Instant GroupCommit::start_due_write(std::int64_t time_ms) {
     return Instant::max();
   }
   const Instant now = clock_.get_time();
-  open_deadline_ = std::min(open_deadline_, now + get_max_write_delay());
+  if (needs_deadline_ || !has_waiter_) {
+    open_deadline_ = std::min(open_deadline_, now + get_max_write_delay());
+  }
   if (is_writing()) {
     return Instant::max();
   }
-  if (const Instant due_time =
-          has_waiter_ ? std::min(open_deadline_, get_ready_time()) : open_deadline_;
+  if (const Instant due_time = has_waiter_ ? get_ready_time() : open_deadline_;
       now < due_time && get_open_bytes() < max_waiting_bytes) {
     return due_time;
   }
   writing_queue_.append_bytes(open_queue_.get_view());
   open_queue_.clear_contents();
-  has_waiter_ = false;
+  has_waiter_ = needs_deadline_ = false;
   open_deadline_ = Instant::max();
   write_time_ = now;
   batch_timer_.record_batch(now, /*is_costly=*/true);
-  append_record(WalTime{time_ms});
+  append_awaited_record(WalTime{time_ms});
   wal_.start_write();
   return Instant::max();
 }
@@ -56,7 +58,9 @@ Instant GroupCommit::start_due_write(std::int64_t time_ms) {
 void GroupCommit::record_finished_write() {
   write_duration_.add_sample(clock_.get_time() - write_time_);
   const Duration duration = write_duration_.get_median();
-  timing_ = {duration, std::min({2 * duration, max_write_interval, settings_.pacing_interval})};
+  const Duration interval =
+      are_writes_spaced_ ? spaced_write_interval : std::min(2 * duration, max_write_interval);
+  timing_ = {duration, std::min(interval, settings_.pacing_interval)};
 }
 
 void GroupCommit::release_messages(const std::function<void(std::string_view)>& handle_own_frame) {

@@ -28,7 +28,14 @@ class GroupCommit {
     wal_.get_open_buffer().reserve_tail(byte_count + byte_count / 4);
   }
   // Its write starts within get_max_write_delay(), or sooner for a waiter.
-  void append_record(const auto& record) { append_frame(wal_.get_open_buffer(), record); }
+  void append_record(const auto& record) {
+    append_awaited_record(record);
+    needs_deadline_ = true;
+  }
+  // For a record that matters only to a following send_after_sync, and may wait for spaced writes.
+  void append_awaited_record(const auto& record) { append_frame(wal_.get_open_buffer(), record); }
+  // From the next write on, concurrent waiters get fewer writes. See WriteSpacing.
+  void set_writes_spaced(bool are_writes_spaced) { are_writes_spaced_ = are_writes_spaced; }
 
   // For a client's reply.
   void send_after_sync(ConnectionId connection, const auto& message) {
@@ -69,7 +76,8 @@ class GroupCommit {
   [[nodiscard]] Duration get_median_write_duration() const { return timing_.round_trip; }
   // When a waiter's write can start. Instant::max() during a write.
   [[nodiscard]] Instant get_ready_time() const {
-    return is_writing() ? Instant::max() : batch_timer_.get_start_time(timing_);
+    return is_writing() ? Instant::max()
+                        : std::min(open_deadline_, batch_timer_.get_start_time(timing_));
   }
   // When the write in progress has taken so long that requests should not wait for it.
   // Instant::max() without one.
@@ -100,6 +108,8 @@ class GroupCommit {
   Instant write_time_;                      // Of the last write's start.
   Instant open_deadline_ = Instant::max();  // For the write of the open batch.
   bool has_waiter_ = false;                 // For the open batch.
+  bool needs_deadline_ = false;             // Likewise.
+  bool are_writes_spaced_ = false;
   // Each item is a connection id, is_awaited and a frame.
   ByteBuffer open_queue_;
   ByteBuffer writing_queue_;  // For the last closed batch, which may be durable already.

@@ -116,7 +116,7 @@ TEST(CoreChoiceTest, SeparatesWalFromStoreOnSixCoresWhileBothHaveEnough) {
     usual_sample.cores[core].is_claimed = true;
   }
   usual_sample.loop_core = 2;
-  usual_sample.loop_run_share = 0.8;
+  usual_sample.loop_run_share = 0.65;
   usual_sample.wal_run_share = 0.09;
   usual_sample.store_run_share = 0.06;
   EXPECT_EQ(choose_cores(usual_sample), (CoreChoice{2, {2, 5}, false, true}));
@@ -127,6 +127,13 @@ TEST(CoreChoiceTest, SeparatesWalFromStoreOnSixCoresWhileBothHaveEnough) {
     sample.store_run_share = store_run_share;
     sample.separates_wal_from_store = choose_cores(sample).separates_wal_from_store;
     EXPECT_EQ(sample.separates_wal_from_store, expected) << store_run_share;
+  }
+  sample = usual_sample;
+  for (const auto& [loop_run_share, expected] :
+       {std::pair{0.9, false}, {0.8, true}, {0.9, true}, {0.93, false}}) {
+    sample.loop_run_share = loop_run_share;
+    sample.separates_wal_from_store = choose_cores(sample).separates_wal_from_store;
+    EXPECT_EQ(sample.separates_wal_from_store, expected) << loop_run_share;
   }
   sample = usual_sample;
   sample.wal_run_share = 0.15;
@@ -148,6 +155,8 @@ TEST(CoreChoiceTest, FiveNodesOnFiveCoresTakeOneEach) {
   sample.loop_core = 2;
   sample.cores[2].is_claimed = false;
   EXPECT_EQ(choose_cores(sample), (CoreChoice{2, {2}}));
+  sample.loop_run_share = 0.7;
+  EXPECT_EQ(choose_cores(sample), (CoreChoice{2, {2}, false, false, true}));
   sample.node_count = 6;
   EXPECT_EQ(choose_cores(sample), (CoreChoice{std::nullopt, {0, 1, 2, 3, 4}}));
 }

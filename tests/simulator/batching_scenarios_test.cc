@@ -51,6 +51,74 @@ TEST_F(BatchingScenario, PacingIntervalLimitsTheSpacingOfWalWrites) {
   EXPECT_LT(interval, options_.settings.pacing_interval * 13 / 10);
 }
 
+class CrowdedCoreScenario : public BatchingScenario {
+ protected:
+  TestSession start_crowded_cluster() {
+    options_.settings.batch_window = 5ms;
+    start_cluster();
+    for (SimulatedNode* node : get_followers()) {
+      node->set_core_crowded(true);
+    }
+    wait_for_leader().set_core_crowded(true);
+    run_for(2 * options_.settings.failure_timeout);
+    return open_session();
+  }
+
+  // In each step of 50 us, a strong write follows causal_count reads. Returns the mean time between
+  // the WAL writes of node.
+  Duration run_mix(
+      const TestSession& session, SimulatedNode& node, int causal_count,
+      const std::function<void()>& finish_step = [] {}) {
+    constexpr int step_count = 1500;
+    const GroupCommit& group_commit = node.get_node().get_group_commit();
+    const BatchNumber first_batch = group_commit.get_open_batch();
+    for (int step = 0; step < step_count; ++step) {
+      for (int count = 0; count < causal_count; ++count) {
+        submit_request({session.client, session.client->open_session()},
+                       make_get(Causal, "unused"));
+      }
+      submit_request({session.client, session.client->open_session()},
+                     Request(Strong).set_field(std::to_string(random_()), "field", "value"));
+      run_for(50us);
+      finish_step();
+    }
+    return Duration(step_count * 50) /
+           static_cast<Duration::rep>(group_commit.get_open_batch() - first_batch);
+  }
+};
+
+TEST_F(CrowdedCoreScenario, SpacesWalWritesOnlyWhileMostRequestsAreCausal) {
+  const TestSession session = start_crowded_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  EXPECT_LT(run_mix(session, leader, 1), 1050us);
+  run_mix(session, leader, 8);
+  EXPECT_GT(run_mix(session, leader, 8), 1200us);
+  leader.set_core_crowded(false);
+  run_for(2 * options_.settings.failure_timeout);
+  EXPECT_LT(run_mix(session, leader, 8), 1050us);
+}
+
+// batch_window leaves only get_max_write_delay() to the WAL.
+TEST_F(CrowdedCoreScenario, DelaysNoLogEntryForSpacedWrites) {
+  options_.replica_count = 1;
+  const TestSession session = start_crowded_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  run_mix(session, leader, 8);
+  GroupCommit& group_commit = leader.get_node().get_group_commit();
+  BatchNumber batch = 0;
+  int step_count = 0;
+  int max_step_count = 0;
+  run_mix(session, leader, 8, [&] {
+    if (batch != group_commit.get_open_batch()) {
+      batch = group_commit.get_open_batch();
+      group_commit.append_record(WalCheckpoint{});
+      step_count = 0;
+    }
+    max_step_count = std::max(max_step_count, ++step_count);
+  });
+  EXPECT_LE(max_step_count * 50us, group_commit.get_max_write_delay() + 200us);
+}
+
 TEST_F(BatchingScenario, StartsTheWalWriteOfALoneRequestAtOnce) {
   options_.replica_count = 1;
   start_cluster();

@@ -128,7 +128,7 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   add_record(timed_request, operations, encoded_request.get_view(),
              environment_.clock.get_time() + environment_.settings.witness_report_delay,
              fast_index);
-  environment_.group_commit.append_record(WalWitness{shard_, encoded_request.get_view()});
+  environment_.group_commit.append_awaited_record(WalWitness{shard_, encoded_request.get_view()});
   return SlowReason::None;
 }
 
