@@ -28,7 +28,8 @@ bool is_entry_intact(ShardId shard, Position position, std::string_view entry) {
 }
 
 // After a changed size, other bytes can look like entries without checksums. So the cut follows
-// the last entry that has passed a test.
+// the last entry that has passed a test. A skipped entry passes without one, so they must also be
+// refused after an entry with a checksum: within a term, the cluster version only rises.
 LogIndex cut_run_at_bad_entry(ShardId shard, EntryRun& run, LogIndex skipped_index) {
   Position position{run.term, run.previous.index};
   LogIndex verified_index = position.index;
@@ -37,7 +38,7 @@ LogIndex cut_run_at_bad_entry(ShardId shard, EntryRun& run, LogIndex skipped_ind
     std::string_view entry;
     decoder(entry);
     ++position.index;
-    if (entry.empty() ||
+    if (entry.empty() || (!has_entry_checksum(entry) && verified_index != run.previous.index) ||
         (position.index > skipped_index && !is_entry_intact(shard, position, entry))) [[unlikely]] {
       run.entries.remove_suffix(unverified_bytes);
       return verified_index + 1;

@@ -56,6 +56,17 @@ TEST(EntryChecksumTest, CutsRunBeforeEntryWithAnyChangedBit) {
   }
 }
 
+// The rest of the known entry would be appended as entries without checksums.
+TEST(EntryChecksumTest, FindsNoNewEntryInSkippedOneWithChangedSize) {
+  std::string entries = encode_to_string(make_checked_entry(0, std::string(10, '\1')));
+  entries[0] ^= 2;
+  EntryRun run = make_checked_run(entries);
+
+  EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run, first_position.index),
+            first_position.index + 1);
+  EXPECT_EQ(run.entries.size(), entries.size() - 2);
+}
+
 TEST(EntryChecksumTest, AcceptsEntriesFromBeforeClusterVersion4) {
   const std::string entries = encode_to_string(std::string("\1old"), make_checked_entry(1, "new"));
   EntryRun run = make_checked_run(entries);
