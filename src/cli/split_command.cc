@@ -44,6 +44,10 @@ class SplitCommand {
     if (Status status = take_map(map_client_.change_map({})); !status.is_ok()) {
       return status;
     }
+    // A node of the previous release could not name the reason.
+    if (Status status = check_split_version(map_); !status.is_ok()) {
+      return status;
+    }
     return options_.is_cancellation ? cancel_split()
            : options_.shard_count   ? grow_cluster(*options_.shard_count)
                                     : split_one_shard(ShardId{*options_.shard});

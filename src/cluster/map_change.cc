@@ -141,8 +141,8 @@ Status add_split_intent(ClusterMap& map, ShardId shard, KeyHash first_hash) {
     return {};
   }
   const ShardTable table = map.make_shard_table();
-  if (map.cluster_version < 4 || !map.unconverted_shards.empty()) {
-    return make_error(invalid, "a split needs a complete upgrade; see `tandemkv status`");
+  if (Status status = check_split_version(map); !status.is_ok()) {
+    return status;
   }
   if (!table.has_data_shard(shard)) {
     return make_error(invalid, "shard={} is no data shard", shard);
@@ -346,6 +346,13 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
     balance_leaders(map);
   }
   return {};
+}
+
+Status check_split_version(const ClusterMap& map) {
+  return map.cluster_version >= 4 && map.unconverted_shards.empty()
+             ? Status{}
+             : Status{ErrorCode::InvalidArgument,
+                      "a split needs a complete upgrade; see `tandemkv status`"};
 }
 
 // Beyond a third of the nodes the cause is more likely an outage than a loss, and a repair would
