@@ -99,6 +99,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [placement-and-repair](operations/placement-and-repair.md): Placement, the cluster map and repair
 - [moves-at-scale](operations/moves-at-scale.md): Moves, planning and leaders with 1,000 nodes
 - [shard-split](operations/shard-split.md): Splitting a shard while it serves
+- [shard-split-pause](operations/shard-split-pause.md): The pause of a split, its writes and its space
 - [split-clients](operations/split-clients.md): Clients, scans, history and backups across a split
 - [cluster-identity](operations/cluster-identity.md): Telling clusters apart, and creating one explicitly
 - [shard-creation](operations/shard-creation.md): How version 0.1.0 created shards

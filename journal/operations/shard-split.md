@@ -2,7 +2,7 @@
 
 The shard count was fixed for life, and one shard runs on one core. The only relief was a backup and a restore.
 This is the design. It was first reasoned from commit `3fa47af`, and then checked against the code of cluster version 4.
-[Corrections](#what-the-first-design-had-wrong) and [state](#state) are at the end. No pause has been measured yet.
+[The rules](../../docs/rules/splits.md) are SP1 to SP9. [The pause](shard-split-pause.md) has its own file, and [corrections](#what-the-first-design-had-wrong) are at the end.
 
 ## Outline
 
@@ -13,26 +13,6 @@ Both use the same generation of the store, so nothing is copied. Transfers and m
 
 Splits of a cluster happen one at a time. The table is then just the list of the children's first hashes: the k-th child has the id `N + k`, the metadata shard keeps the id `N`,
 and of two tables the longer one is the later. `shard_count` stays the founding count, in the configuration, the Hello and the node metadata.
-
-## Rules
-
-- **SP1** (intent) `shard split` records one intent in the cluster map: the parent and the hash. There is at most one, and the parent does not move meanwhile. The leader splits only after V9's strong read,
-  with a table that has all splits of that map. It reports the outcome as V14 reports a move. A cancellation only marks the intent: as in V13, the leader reports it after committing a view under that map.
-  The report of a split adds the hash, and the parent's placement for the child. Until then, a node takes the parent's placement for the child's.
-- **SP2** (preparation) The members are settled, and the shard has no mismatch, no deferred request (D7) and no unconverted key (I6). No lock has an upper key or a key prefix (K4).
-  To get there, the leader queues new prepares of upper keys for at most 20 ms. It also waits for intact, caught-up voters, and for a short write-back on each.
-- **SP3** (entry) The `Split` entry has the child's range, the leader's epoch and the whole table. From its append on, the parent has no effect on an upper key: no write, expiry (X3, X4) or assignment of a deadline (X8).
-- **SP4** (exactly once) After R3 and R10, a request with an upper key gets `Moved`, once the entry has committed. F2 skips such a record. So the parent still answers a retry from its results, and `Moved` is final.
-  An id never changes its shard: the client plans again, under new ids, only after `Moved` or if no attempt is uncertain. Validation accepts every key of the shard's initial range.
-- **SP5** (creation) The first checkpoint that captures the parent at or after the entry stores, in one batch, the parent's metadata, the child's first metadata and cell integrity, and the table.
-  The child's replica exists once that is durable, and the node drops messages for shards that its stored table lacks. The child's log continues from the entry's position, with the parent's term starts and leaders (L3).
-  Its control state has only the view, the epoch and the past mismatches (D4). That batch ends the parent's snapshot transfers, which until then include the upper cells.
-- **SP6** (trust) The first metadata has the child's hard state. It is verified only if the parent's replica is, under the boot id that the view names, and excluded if that is.
-  A node that is no member, or already has a replica of the child, only deletes the upper hashes.
-- **SP7** (election) The preferred leader campaigns at once. E3 gives it an epoch above the entry's.
-- **SP8** (clients) A `ShardInfo` has the sender's number of splits, and a client with fewer asks for the rest. One precedes `Moved`. If a session's dependency on the parent was planned
-  before the client knew the split, the session flushes it before any request to the child, reads included. Nodes refuse clients that cannot do this, and a split waits while one is connected.
-- **SP9** (whole shards) A request that stands for all keys of a shard names the last hash that its client expects, and gets `Moved` if the range differs. These are fences (R11, E4), versions of key prefixes (K3, K5), key scans and the markers of a backup.
 
 ## Why the promises hold
 
@@ -77,8 +57,10 @@ Cells are sorted by key, so the halves interleave in every table. `KeyRange` has
 | Replay a record of an upper key | The parent writes a cell of the child | `SP4_replay_moved_key` |
 | Let the map switch the owner | A leader with an old map writes beside the child | `SP4_execute_moved_key` |
 | Copy locks to the child | The parent confirms a release (T4) while the child still has the lock, so half of a trade aborts | `SP2_copy_locks_to_child` |
-| Inherit the parent's trust | A restored disk repeats the split, and votes twice in one term | |
-| Start the child before the write-back | The parent's checkpoint or recovery overwrites the child's newer cell | |
+| Inherit the parent's trust | A restored disk repeats the split, and votes twice in one term | `SP6_inherit_trust` |
+| Start the child before the write-back | The parent's checkpoint or recovery overwrites the child's newer cell | `SP5_start_child_before_write_back` |
+| Trust the intent of any map | A new leader with an old map splits after the cancellation has ended | `SP1_split_under_old_map` |
+| Report a cancellation from the leader's own log | Its successor has split | `SP1_cancel_without_commit` |
 | Store the parent's metadata alone | A crash loses the child | `SP5_omit_child_metadata` |
 | Delete the parent's earlier generations | They have the child's cells | `SP5_delete_shared_generation` |
 | Keep one `last_key` in a cursor | The child has keys before it that the parent's pages did not list, or lists others twice | `SP9_keep_one_last_key` |
@@ -96,14 +78,29 @@ Cells are sorted by key, so the halves interleave in every table. `KeyRange` has
 | Snapshots filter by the replica's range | With metadata from before the entry, the receiver would repeat the split without the child's cells. They filter by the stored range |
 | The metadata shard's id needs a stored field | It follows from the map's placement and splits |
 
-## State
+## Replicas that never apply the entry
 
-The table, the store, and SP3 to SP7 exist, with the tests of SP2 but not its queueing. Only scenarios call `ShardLeader::append_split`. Clients fail a `Moved` request with `unavailable`.
-SP1, SP8 and SP9 do not exist, so scans, backups and fences would miss a child.
+A follower can pass the entry by a snapshot, or be erased before it reaches it. At first such a node opened an empty, excluded replica of the child, like a wiped disk.
+With three replicas, that and one failed node left the child without a quorum for good, although the parent served.
 
-Two known gaps concern SP5:
+| Option | Result |
+|---|---|
+| The parent sends no snapshot until the child has a leader | Deadlock if the second node that logged the entry is wiped: the parent then needs that snapshot for its own quorum |
+| A snapshot carries the upper cells and the child's first metadata | Sound, since cells may be newer than their index. But each snapshot of a parent would have to know which children its receiver lacks |
+| The child starts empty, with the trust that its parent had before the split (chosen) | It has promised nothing, so it may vote. It has no view, so empty replicas cannot elect one another |
 
-- It waits for an urgent checkpoint of all shards, which takes far longer than 50 ms on a large node. The parent needs a capture of its own, and the child a warm cache.
-- A replica that gets a snapshot of the parent before it has stored the child needs one of the child too, and is excluded there until then.
+The chosen option alone would lose redundancy: two followers could both drop their upper cells for snapshots, and leave one copy of the child. So a follower first applies the part of its log that the snapshot covers.
+A matching probe usually tells it of the commit anyway, and the scenario has to rewrite those. The report of SP1 waits for the child's first view, so that no move can erase the parent before a majority has the child.
 
-With the table, the simulator's fingerprints of seeds 1 to 150 equal those before it.
+The first 20,000 seeds with splits found the erasure, which the first version had missed: a follower lost power just before its empty child was durable, and its parent then moved away.
+Their other failures on the nodes' side were errors of the simulator, which did not vouch for a child, and missed a split entry that a sole replica had already trimmed.
+One more was real: the leader of an idle shard sends itself no replies, so SP2 took it for unhealthy.
+
+A mutation that only copied the parent's verified boot id was not caught, since V10 then finds another boot id in the child's first view. `SP6_inherit_trust` defeats both.
+
+## Limits
+
+- A split needs all replicas of its shard. Splits happen one at a time, at about two per second.
+- Replicas that share a generation read each other's bytes in scans: four times their own after 16 shards have become 64 on five nodes. The first design re-sent a replica with less than a quarter.
+  That is not built, since the only existing trigger is to declare the replica damaged, which also drops its history.
+- A sole replica whose disk is put back from before a split, and vouched for, serves the child's keys in the parent. Nothing repeats the entry.
