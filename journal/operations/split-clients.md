@@ -29,6 +29,14 @@ Time per hash, on one core, for random hashes and random split points of 16 foun
 | 64 | 29.4 ns | 2.5 ns |
 | 1,024 | 49.8 ns | 7.7 ns |
 
+The main job without splits, before (`1141025a`) and after (`1ba79abb`) clients followed them, in three alternating short runs on a busy machine.
+The nodes poll and the runs overlap, so this excludes only a large cost:
+
+| CPU time, µs per operation | Before | After |
+|---|---|---|
+| Nodes | 38.5, 40.9, 42.5 | 44.0, 43.4, 40.5 |
+| All cores, with the generator | 110.5, 111.1, 113.6 | 109.8, 114.2, 110.3 |
+
 ## What the design had missed
 
 | Finding | Answer |
@@ -63,4 +71,4 @@ The reported gap now starts at the cursor.
 
 ## Not tested
 
-No test is certain to fail without the loader's drain, or without a rollback's second reading of the versions. Both need a new table between two requests of one command.
+No test is certain to fail without a rollback's second reading of the versions, which needs a split between two requests of one command.
