@@ -33,7 +33,7 @@ install(DIRECTORY docs/ TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 # Only the Debian package has the services, which need the users that postinst creates.
 install(FILES packaging/tandemkv@.service packaging/tandemkv-gateway@.service
-  packaging/tandemkv-archive@.service
+  packaging/tandemkv-archive@.service packaging/tandemkv-standby@.service
   DESTINATION lib/systemd/system EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)

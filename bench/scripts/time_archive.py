@@ -3,6 +3,7 @@
 
 cost: the nodes' CPU time and the players' latency, alternately without and with an archiver.
 throughput: a backlog of the log, the bases, an export and a restore, in one and in four processes.
+standby: its lag and its promotion, with 80 ms between the primary and the bucket. It needs `minio`.
 """
 
 import argparse
@@ -24,11 +25,12 @@ import harness
 CORES = sorted(os.sched_getaffinity(0))
 PROCESS_CORES = CORES[-4:]
 Metrics = dict[str, float]
+MetricsFetcher = Callable[[], list[Metrics]]
 
 
-def start_part(cluster: harness.LocalCluster, index: int, count: int,
-               arguments: Sequence[object]) -> subprocess.Popen[bytes]:
-    with harness.restrict_cores([PROCESS_CORES[index]]):
+def start_part(cluster: harness.LocalCluster, index: int, count: int, arguments: Sequence[object],
+               first_core: int = 0) -> subprocess.Popen[bytes]:
+    with harness.restrict_cores([PROCESS_CORES[first_core + index]]):
         return subprocess.Popen(
             [cluster.options.bin_directory / "tandemkv", *map(str, arguments), "--config",
              cluster.get_config_path(), f"--part={index + 1}/{count}"],
@@ -36,10 +38,10 @@ def start_part(cluster: harness.LocalCluster, index: int, count: int,
 
 
 @contextlib.contextmanager
-def run_archivers(cluster: harness.LocalCluster, directory: Path,
-                  count: int) -> Iterator[Callable[[], list[Metrics]]]:
+def run_services(cluster: harness.LocalCluster, arguments: Sequence[object], count: int = 1,
+                 first_core: int = 0) -> Iterator[MetricsFetcher]:
     """Yields a function that returns the metrics of each."""
-    addresses = [f"127.0.0.1:{cluster.options.base_port + 50 + index}" for index in range(count)]
+    addresses = [f"127.0.0.1:{cluster.options.base_port + 70 + index}" for index in range(count)]
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
     def fetch_metrics(address: str) -> Metrics:
@@ -49,12 +51,10 @@ def run_archivers(cluster: harness.LocalCluster, directory: Path,
                 return {words[0].removeprefix("tandemkv_"): float(words[-1])
                         for words in samples if words[0] != "#"}
             time.sleep(0.01)
-        raise RuntimeError("an archiver has exited")
+        raise RuntimeError(f"tandemkv {arguments} has exited")
 
-    directory.mkdir(exist_ok=True)
-    processes = [start_part(cluster, index, count, ["archive", "run", f"file://{directory}",
-                                                    f"--metrics-address={addresses[index]}"])
-                 for index in range(count)]
+    processes = [start_part(cluster, index, count, [*arguments, f"--metrics-address={address}"],
+                            first_core) for index, address in enumerate(addresses)]
     try:
         yield lambda: list(map(fetch_metrics, addresses))
     finally:
@@ -63,7 +63,13 @@ def run_archivers(cluster: harness.LocalCluster, directory: Path,
             process.wait()
 
 
-def wait_for_new_cut(fetch_metrics: Callable[[], list[Metrics]], min_time: float) -> list[Metrics]:
+def run_archivers(cluster: harness.LocalCluster, directory: Path,
+                  count: int) -> contextlib.AbstractContextManager[MetricsFetcher]:
+    directory.mkdir(exist_ok=True)
+    return run_services(cluster, ["archive", "run", f"file://{directory}"], count)
+
+
+def wait_for_new_cut(fetch_metrics: MetricsFetcher, min_time: float) -> list[Metrics]:
     while True:
         metrics = fetch_metrics()
         if (metrics[0]["archive_last_cut"] > 0 and
@@ -132,12 +138,13 @@ def time_throughput(cluster: harness.LocalCluster, command: list[object], direct
     print("backlog:", harness.format_summary(harness.run_benchmark(command)), flush=True)
     end_time = time.time()
     target_options = copy.copy(cluster.options)
-    target_options.base_port += 20
+    target_options.base_port += 25
     for count in (1, 4):
         log_directory = shutil.copytree(directory / "start", directory / "log")
         cluster.run_tandemkv("archive", "repartition", f"file://{log_directory}", count)
         figures = {
-            "log": time_archivers(cluster, log_directory, count, end_time, "archive_log_bytes_total"),
+            "log": time_archivers(cluster, log_directory, count, end_time,
+                                  "archive_log_bytes_total"),
             "bases": time_archivers(cluster, directory / "bases", count, 0,
                                     "archive_base_bytes_total")}
         for name, text in figures.items():
@@ -153,13 +160,73 @@ def time_throughput(cluster: harness.LocalCluster, command: list[object], direct
     shutil.rmtree(directory)
 
 
+@contextlib.contextmanager
+def run_distant_bucket(options: argparse.Namespace, directory: Path) -> Iterator[list[str]]:
+    """Yields its endpoints from the primary's region and from its own."""
+    port = options.base_port + 60
+    (directory / "bucket").mkdir(parents=True)
+    os.environ.update(AWS_REGION="us-east-1", AWS_ACCESS_KEY_ID="timing", AWS_SESSION_TOKEN="",
+                      AWS_SECRET_ACCESS_KEY="timing-secret", MINIO_ROOT_USER="timing",
+                      MINIO_ROOT_PASSWORD="timing-secret", MINIO_UPDATE="off", MINIO_BROWSER="off",
+                      no_proxy="*")
+    with contextlib.ExitStack() as stack:
+        for command in (["minio", "server", "--quiet", f"--certs-dir={directory}/.certificates",
+                         f"--address=127.0.0.1:{port + 1}", str(directory)],
+                        [f"{options.bin_directory}/tandemkv-relay", "--round-trip-us=80000",
+                         "--target-offset=1", f"--ports={port}"]):
+            with harness.restrict_cores(PROCESS_CORES[2:]):
+                process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+            stack.callback(process.kill)
+        time.sleep(3)
+        yield [f"http://127.0.0.1:{port + offset}" for offset in (0, 1)]
+
+
+def time_standby(cluster: harness.LocalCluster, command: list[object], directory: Path) -> None:
+    url, standby_options = "s3://bucket/game", copy.copy(cluster.options)
+    standby_options.base_port += 25
+    command = [*command, "--run-id=timing"]
+    with (run_distant_bucket(cluster.options, directory) as endpoints,
+          harness.start_cluster(standby_options) as standby, contextlib.ExitStack() as stack):
+        os.environ["AWS_ENDPOINT_URL"] = endpoints[0]
+        with run_services(cluster, ["archive", "run", url]) as fetch_archiver_metrics:
+            wait_for_new_cut(fetch_archiver_metrics, 0)
+            os.environ["AWS_ENDPOINT_URL"] = endpoints[1]
+            fetch_metrics = stack.enter_context(
+                run_services(standby, ["standby", "follow", url], first_core=1))
+            samples: list[Metrics] = []
+
+            def sample_and_kill() -> None:
+                end_time = time.monotonic() + cluster.options.kill_after
+                while time.monotonic() < end_time:
+                    samples.append(fetch_archiver_metrics()[0] | fetch_metrics()[0])
+                    time.sleep(0.1)
+                for node_id in range(1, cluster.options.nodes + 1):
+                    cluster.kill_node(node_id)
+                raise InterruptedError
+
+            with contextlib.suppress(InterruptedError):
+                harness.run_benchmark(command, {"": sample_and_kill})
+        start_time = time.monotonic()
+        standby.run_tandemkv("standby", "promote", url, "--config", standby.get_config_path())
+        standby.run_tandemkv("set", "probe", "field", "1", "--config", standby.get_config_path())
+        seconds = time.monotonic() - start_time
+        audit = harness.run_benchmark([*standby.get_benchmark_command(), *command[3:],
+                                       "--stages=audit", "--invariants-only"])
+    for name in ("archive_recovery_point_seconds", "standby_lag_seconds"):
+        values = sorted(sample[name] for sample in samples)
+        print(f"{name} p50/max {values[len(values) // 2]:.1f}/{values[-1]:.1f};", end=" ")
+    print(f"serves after {seconds:.1f} s; audit_scope={audit['audit_scope']}", flush=True)
+
+
 def main() -> int:
-    stages = {"cost": time_cost, "throughput": time_throughput}
+    stages = {"cost": time_cost, "throughput": time_throughput, "standby": time_standby}
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("stage", choices=stages)
     harness.add_cluster_options(parser)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--kill-after", type=float, default=20, metavar="SECONDS",
+                        help="of the measured window, in the stage standby")
     parser.add_argument("--archive-directory", default="/dev/shm",
                         help="stands for the disk of another machine")
     parser.set_defaults(shards=40)

@@ -246,6 +246,14 @@ groups:
         annotations:
           summary: "Archiver {{ $labels.instance }} has no recent base of some shard."
           runbook: "Read the log of the archiver. Without new bases, restores take longer and nothing is pruned."
+      - alert: TandemKVStandbyBehind
+        expr: >-
+          tandemkv_standby_lag_seconds > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby lacks the writes of the last {{ $value | humanizeDuration }}."
+          runbook: "Read the log of `tandemkv standby follow`, and start any part that is missing. It also fires during the first load, and while the archive is behind."
       - alert: TandemKVClientRequestsFail
         expr: >-
           sum by (cluster, instance) (rate(tandemkv_client_errors_total{code=~"unavailable|indeterminate|overloaded|unauthorized"}[1m])) > 0

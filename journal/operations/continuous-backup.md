@@ -1,19 +1,12 @@
-# Continuous backup and a standby cluster
+# Continuous backup
 
 ## Problem
 
 There are only full backups. At 3 TB one takes an estimated 3 hours, and a restore 8. So the loss of a data centre, or a duplication exploit, costs all purchases since the last one.
 
-## State
+[archive.md](../../docs/archive.md) is the manual. [The standby](standby.md) follows the same archive.
 
-| Part | State |
-|---|---|
-| [Cuts without a pause](backup-cut.md#the-cut-without-a-pause), E5 to E7 | Built |
-| Objects in a directory or a bucket, and their format (`src/archive/`) | Built. No command uses them yet |
-| CB1 to CB14 | Designed. They get their final labels with their code |
-
-A prototype of logged cuts in the simulator of `3fa47af` ticked leaders independently, with leads of 8 and 64. In 5,722 fault seeds, none of 567,608 cuts broke causality or atomicity. No seed reached D7.
-Everything else in the CB rules, and every cost, is only reasoned, from the code of 0.4.0.
+A prototype of logged cuts in the simulator of `3fa47af` ticked leaders independently, with leads of 8 and 64. In 5,722 fault seeds, none of 567,608 cuts broke causality or atomicity.
 
 ## Outline
 
@@ -32,28 +25,44 @@ R4 ensures that no other shard depends on a lost write. A replayed write's origi
 
 ## Archive
 
-`tandemkv archive run URL --part N/COUNT` has no local state. A part has the shards whose ids are N-1 modulo COUNT.
+`tandemkv archive run URL --part N/COUNT` has no local state. A part has the shards whose founding ancestors' ids are N-1 modulo COUNT.
 
-- **CB6 (reading).** `read_log` returns committed `EntryRun`s with their checksums (L4), under the cursors, anchors and choice of replica of `ChangeFeed` (L3, Y1 to Y3). A replica in conflict (D4) withholds the whole shard.
+- **CB6 (reading).** `read_log` returns committed `EntryRun`s with their checksums (L4), under the cursors, anchors and choice of replica of `ChangeFeed` (L3, Y1 to Y3). The archiver tests those checksums, and so does every reader.
   A cursor that L3 refuses ends the archive: the cluster was replaced by an earlier copy, and needs a new one.
-- **CB7 (segments).** Each second, a process creates the next segment of its part. If that exists, a duplicate or its own lost attempt has created it, so the process continues from that one's anchors. With another COUNT, it starts at the last manifest.
-- **CB8 (bases).** A base is one shard's **cells** and `TransactionsReply` at an ordinary marker, verified by D5. Bases are staggered and daily, since a day's log is up to 8.6 TB before compression.
-- **CB9 (manifests).** Any process may create the next manifest, for the earliest complete cut after the last one. It reads only the indexes of the segments.
-- **CB10 (gaps).** A Y3 gap raises an alert and starts a new base of that shard. No manifest exists from the gap to that base. Size `history_bytes` for the longest outage of an archiver: its default lasts an estimated 35 minutes on 1,000 nodes, but under two on 50.
-- **CB11 (splits).** A child's log continues from the split's position, so its first chunk names the parent's as its predecessor. Until it has a base, it uses the parent's base and earlier entries, filtered by hash. Its first epoch exceeds the parent's at the split,
-  and CB4 covers it, so no cut is closed by both the whole range and a half. No lock moves, and kept results stay in the parent.
+- **CB7 (segments).** A process creates the next segment of its part once it has a `Cut` entry of each shard, or 16 MiB, or after 1.5 s. Each has a *chunk* for every shard: its entries, its cursor, its base, and the chunk before it.
+  So the last segment is all of a part's state. After any error, and if the name exists, the process reads that segment and continues from it.
+- **CB8 (bases).** A base is one shard's **cells** and `TransactionsReply` at an ordinary marker, verified by D5. A chunk names it once the archived log has passed its marker without a gap, which also ties it to that log (L3).
+  The shards' first hashes spread the bases over the day, since a day's log is up to 8.6 TB before compression.
+- **CB9 (manifests).** Part 1 creates a manifest for each complete cut whose shards all have a base. It reads only the indexes of the segments, and needs no table of shards: it follows the entries' hash ranges from 0 on.
+- **CB10 (gaps).** A Y3 gap drops the shard's base and the link to its earlier chunks. No manifest exists from there to the next base.
+- **CB11 (splits).** At a `Split` entry the child gets a chunk that links to the parent's and has the parent's base, which readers filter by hash. Its first epoch exceeds the parent's at the split,
+  so no cut is closed by both the whole range and a half. No lock moves. A child whose `Split` entry precedes the archive, or is in a gap, starts as a new shard once its parent's entries lack its hashes.
 
-The archive becomes a `RecordSource`. `--at TIME` chooses the last manifest whose entries all have an earlier, precise time. For each shard, the reader:
+`--at TIME` chooses the last manifest whose entries all have an earlier, precise time. The reader:
 
-1. applies the base and the later effects to a temporary table store. It skips result records (R9), whose deletions are in no entry;
-2. finds the locks and kept successes from the entries since `oldest_open_index`, or from the base's if that is later;
-3. passes the cells and the committed locks to `RecordExporter`, which adds prepared amounts (T11), and knows removals in steps (X4) and unassigned deadlines (X8).
+1. finds the locks and kept results of all shards, by applying the entries since `oldest_open_index` to an empty `ControlState`, and adding the base's if that index precedes it;
+2. follows the chunks' links back to the bases, reading each index once for all shards, and then reads each segment in one request;
+3. sorts the effects of each shard into runs in one temporary file. It skips result records (R9), whose deletions are in no entry;
+4. merges the runs with the base, and passes the cells and the committed locks to `RecordExporter`, which adds prepared amounts (T11), and knows removals in steps (X4) and unassigned deadlines (X8).
 
-Pruning deletes the manifests first, in ascending order, and then the bases and segments that no remaining one needs. An erasure needs new bases after the purge, and the pruning of everything before them.
+Pruning deletes the manifests first, in ascending order, and then the bases and segments that the first remaining one does not need. An erasure creates a *renewal* object, after a cut that follows the command. Each base records the last renewal and the last segment that preceded its marker.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Chunks name their bases | The manifest's writer lists the bases | It would have to prove that no gap lies between a base and a cut |
+| A child stays in its ancestor's part | Its id modulo COUNT | A split would need a handover between two processes. The cost: COUNT is at most the founding count |
+| A new COUNT is a manifest, which starts new sequences of segments | Any process may use any COUNT | Two counts at once name different bases in turn, and pruning would delete one that a later manifest needs |
+| Only part 1 writes manifests and prunes | Every part | No cut completes without part 1 anyway, and 16 parts would read each index 16 times |
+| A merge sort in an unnamed file | A temporary table store | That needs an event loop, and a kill would leave players' data on the disk |
+| A process lists the last number again after 10 s without a success | Only the conditional creation | A process that was stopped for long would create again what has been pruned |
+| The log starts at the commit index, and the base follows | The log starts at the base's marker | The first is one path with that after a gap |
+| libcurl in the one program | A second program | `tandemkv --version` loads 68 libraries instead of 50. It takes 26.3 ms instead of 22.6, and 22.2 MiB instead of 20.5 (medians of 60). The clients' libraries do not link it |
+
+The first limit of 64 MiB per object was wrong: a request can read 32 MiB, remove 16 MiB of members and add as many. Its entry of 78 MB stopped the archiver at every start. The limit is now 2 GiB, above that of a node's frame.
 
 ## Object format
 
-Objects are immutable, and at most 64 MiB, so that no upload has several parts. `src/archive/format/archive_format.h` has the fields, in the [wire encoding](../../docs/wire-format.md#encoding).
+Objects are immutable. `src/archive/format/archive_format.h` has the fields, in the [wire encoding](../../docs/wire-format.md#encoding).
 
 | Bytes | Contents |
 |---|---|
@@ -65,31 +74,21 @@ Objects are immutable, and at most 64 MiB, so that no upload has several parts. 
 | Name | Index | Blocks |
 |---|---|---|
 | `identity` | The cluster's id and name. Its own seed has the id 0 | |
-| `segments/N-of-COUNT/GROUP/SEQUENCE` | For each shard of the part: the anchors before and at its last entry, the segment and shard of its predecessor, and copies of its `Cut` entries | Each shard's `EntryRun`s |
-| `cells/SHARD/INDEX/PIECE` | The last key of each block | Store pairs in key order |
-| `bases/SHARD/INDEX` | The marker's position and time, the hash range, and the last key of each piece. It is created last | The `TransactionsReply` |
-| `manifests/GROUP/NUMBER` | The epoch; each shard's `Cut` entry, its segment and a base; `strong_only_fields`; whether it is final | |
+| `segments/GENERATION-N-of-COUNT/GROUP/SEQUENCE` | A chunk for each shard of the part, with copies of its `Cut` entries; `strong_only_fields` | Each shard's `EntryRun`s |
+| `bases/SHARD/INDEX-NONCE/PIECE` | The last key of each block | Store pairs in key order |
+| `bases/SHARD/INDEX-NONCE/index` | The last key of each piece. It is created last | The `TransactionsReply` |
+| `manifests/GROUP/NUMBER` | The epoch; each shard's `Cut` entry, its segment and its base; `strong_only_fields`; the generation and COUNT; the number of gaps | |
+| `renewals/GROUP/NUMBER`, `promotion` | A time; the id of [the standby](standby.md) | |
 | `incomplete/*` | Temporary files and probes | |
 
 Numbers after the shard or part are hexadecimal with a fixed width, and GROUP is the number divided by 4,096. So the newest object takes two listings, and each later one a read.
 Sequences have no gaps, which makes a missing object certain. An index is at the start, so a manifest's writer and `--key` read ranges without knowing the size.
 
-## Standby
-
-- **CB12 (following).** A cluster in the `standby` role refuses clients, **expires nothing**, and assigns no deadline (X8). Each *applier*, `tandemkv standby follow URL --part N/COUNT`, loads the bases, and applies effects only up to the last manifest.
-  It uses a new operator request, `ApplyCells`, which skips the witnesses. Each request tests and advances a cursor per source shard in its target shard, so repeats are harmless. A child waits for its parent's cursor.
-- **CB13 (promotion).** `standby promote` creates a *final* manifest. The appliers reach it, apply its committed locks, and close their cursors in the same request, since an addition (T11) must not repeat. Then the role changes. Every step is repeatable.
-- **CB14 (fencing).** An archiver that meets a final manifest sets the old cluster's role to `fenced`, which refuses clients. It continues to create segments, and `archive diff` lists the writes that the promoted cluster lacks.
-  A planned switchover fences first and waits for a later cut, so it loses nothing.
-
-The bucket belongs in the standby's region. The estimated recovery point is 2 to 3 s, and the standby trails by another second.
-
-## Limits to document
+## Limits
 
 - A logged cut's window is normally the clock skew, and up to about 1.5 s after an election. It is wider where the served epoch needs several heartbeats to cross the cluster.
-- While a shard has no leader or has deferred requests, no cut completes, and that period gets no restorable point. After a disaster, `--allow-incomplete` takes that shard at its last archived entry, and lists the undecidable transactions.
-- A primary that cannot reach the bucket keeps serving. N4 keeps its clients off the promoted cluster.
-- All appliers stop at a gap. The standby stays promotable, except while it reloads that hash range.
+- While a shard has no leader or has deferred requests, no cut completes, and that period gets no restorable point. If the cluster is lost meanwhile, so are the other shards' later writes: the designed `--allow-incomplete` is not built.
+- `--key` reads the index of every segment since the shard's base, which is up to 86,400 of them.
 
 ## Unsound designs
 
@@ -105,7 +104,6 @@ The first four ran in the prototype.
 | Apply effects to a restored backup | The restore renumbers tree nodes and list slots, so collections become corrupt |
 | The archiver sends the ticks | The time for which it was down would have no cut, even after it has caught up |
 | The standby applies whatever arrives | Promotion cannot undo half of a trade |
-| The standby expires records | It deletes a record whose renewal is in transit |
 
 ## Where the first design was wrong
 
@@ -121,7 +119,6 @@ It was written for `3fa47af`.
 | Each kept result is a success | D7 keeps the failures of expired clients too, which was a [bug of backups](../bugs/backup/kept-failure-commits-lock.md) |
 | Effects are all that changes cells, and all are blind | Result records are deleted without an effect, and a lock can hold amounts |
 | Nothing about damage, fences or X8 | The log has what all replicas apply, so a `HashMismatch` entry affects only the choice of replica and the bases. Fences and `AssignDeadlines` are ordinary entries |
-| `HistoryReader` is fast enough, probably | Still unmeasured. Each query scans the node's whole WAL, with the entries that it only follows, in slices of 256 KiB and a quarter of the time. Serve the last seconds from the log in memory, as Z3 retains it, and the WAL only for a catch-up |
 
 ## The object stores
 
@@ -129,9 +126,9 @@ It was written for `3fa47af`.
 |---|---|
 | libcurl's `CURLOPT_AWS_SIGV4`, and expat for listings | Both are in Debian. Version 7.88 signs the query as it is, so the store sorts and encodes it |
 | Credentials and the endpoint only from `AWS_*` variables, without defaults | A mistake then contacts no other host |
-| No retry inside the store | After a lost reply, only the caller can tell its own object from another's |
+| A creation is repeated after `Unavailable` | It can then meet its own object, which every caller treats as another process's |
 | Only `NoSuchKey` means absent | A wrong bucket, endpoint or mount point must not look like an empty archive |
 | A probe of `If-None-Match` at the start | A server that ignores it would let two manifests share a number |
 | A temporary file and `link`, instead of `AtomicFile` | Without `O_TMPFILE`, as on NFS, that class publishes by a rename, which replaces a concurrent writer's file |
 
-The tests ran against MinIO 2025-01-20 from conda-forge, over HTTP on loopback. HTTPS, Amazon's S3, NFS and a power loss are untested, and no throughput is measured.
+The tests ran against MinIO 2025-01-20 from conda-forge, over HTTP on loopback. HTTPS, Amazon's S3, NFS and a power loss are untested.

@@ -6,11 +6,8 @@
 #include "archive/writer/manifest_writer.h"
 #include "cli/archive_options.h"
 #include "cli/part_option.h"
+#include "cli/service_loop.h"
 #include "cli/transfer_support.h"
-#include "common/logging.h"
-#include "net/signal_watcher.h"
-#include "server/http_endpoint.h"
-#include "server/process_metrics.h"
 
 namespace tandemkv {
 namespace {
@@ -22,29 +19,15 @@ struct ArchiveArguments : TransferOptions {
   std::uint32_t part_count = 0;
 };
 
-// SIGTERM ends the process at once, like any other failure: it has no state to save.
 Status run_archiver(AdminClient& admin, const ArchiveArguments& arguments) {
-  ignore_nonfatal_signals();
-  start_background_logging();
   Archiver archiver(arguments.archiver);
-  EventLoop loop;
-  HttpEndpoint endpoint(loop);
-  endpoint.add_page("/health", [&] { return make_credentials_health_page(admin.get_security()); });
-  endpoint.add_page("/metrics", [&] {
-    MetricList list;
-    add_process_metrics(list, admin.get_security());
-    archiver.add_metrics(list);
-    return HttpEndpoint::Page{.text = list.get_text()};
-  });
-  Status status = arguments.metrics_address.empty()
-                      ? Status()
-                      : endpoint.start_listening(arguments.metrics_address, admin.get_security());
-  for (status = status.is_ok() ? archiver.start_threads(admin) : status; status.is_ok();
-       status = archiver.get_status()) {
-    loop.run_iteration(std::chrono::milliseconds(100));
-    admin.poll_connections();
-  }
-  return status;
+  const auto find_result = [&] {
+    const Status status = archiver.get_status();
+    return status.is_ok() ? std::nullopt : std::optional(status);
+  };
+  return run_service(admin, arguments.metrics_address,
+                     {[&] { return archiver.start_threads(admin); },
+                      [&](MetricList& list) { archiver.add_metrics(list); }, find_result});
 }
 
 Status print_archive_status(CatalogPool& pool, const ArchiveArguments& /*arguments*/) {
@@ -160,9 +143,7 @@ void add_archive_commands(CLI::App& program) {
   run.add_option("--jobs", options.job_count, "Bases to take at a time")
       ->capture_default_str()
       ->check(CLI::Range(1, 256));
-  run.add_option("--metrics-address", arguments->metrics_address,
-                 "Serve /metrics and /health over HTTP")
-      ->type_name("HOST:PORT");
+  add_metrics_address_option(run, arguments->metrics_address);
 
   add_command("status", "Print the first and the last cut", print_archive_status);
 

@@ -88,7 +88,7 @@ void add_metrics_targets_command(CLI::App& program) {
       ->type_name("HOST:PORT");
   command
       .add_option("--archiver", options->archiver_addresses,
-                  "The --metrics-address of an archiver (repeatable)")
+                  "The --metrics-address of an archiver or of `standby follow` (repeatable)")
       ->type_name("HOST:PORT");
   command
       .add_option("--output", options->output_path,

@@ -1,16 +1,14 @@
-#include <absl/algorithm/container.h>
-
 #include <algorithm>
 #include <ctime>
 
 #include "backup/expired_records.h"
 #include "backup/record_loader.h"
 #include "backup/rollback.h"
+#include "backup/strong_only_fields.h"
 #include "backup/tool_requests.h"
 #include "cli/archive_options.h"
 #include "cli/transfer_support.h"
 #include "cluster/admin/map_client.h"
-#include "cluster/admin/settings_client.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
 #include "common/keys.h"
@@ -102,28 +100,11 @@ Status check_cluster_empty(Client& client, const BackupSource& backup) {
   return {};
 }
 
-// The file from which the target was created may predate a `config set` in the source.
 Status restore_strong_only_fields(AdminClient& admin, const BackupSummary& summary) {
   const Result<ClusterMap> map = MapClient(admin).fetch_map();
-  if (!map.is_ok() || map->cluster_id == summary.cluster_id || summary.strong_only_fields.empty()) {
-    return map.get_status();
-  }
-  ClusterConfig config;
-  apply_stored_settings(map->settings, config);
-  for (const std::string& field : summary.strong_only_fields) {
-    if (!absl::c_linear_search(config.strong_only_fields, field)) {
-      config.strong_only_fields.push_back(field);
-    }
-  }
-  std::vector<std::string> changes = list_stored_assignments(config);
-  std::erase_if(changes, [&](const std::string& change) {
-    return absl::c_linear_search(map->settings.assignments, change);
-  });
-  if (!changes.empty()) {
-    fmt::print("Setting {}, which adds those of the backup.\n", fmt::join(changes, " "));
-  }
-  // Without changes it still waits until those of an earlier, failed command are enforced.
-  return set_stored_settings(admin, changes).get_status();
+  return !map.is_ok() || map->cluster_id == summary.cluster_id
+             ? map.get_status()
+             : add_strong_only_fields(admin, summary.strong_only_fields);
 }
 
 // A repeat must neither report the success of effects that the restore replaces, nor apply those

@@ -63,6 +63,10 @@ Status make_refusal_error(std::optional<RefusalReason> reason, ShardId shard,
                       "shard {} did not execute the request within its timeout{}", shard, advice);
   }
   const RefusalText text = get_refusal_text(*reason);
+  if (reason == RefusalReason::NotPrimary) {
+    return make_error(ErrorCode::Unavailable, "shard {} serves no client ({}): {}", shard,
+                      text.name, text.description);
+  }
   return make_error(ErrorCode::Overloaded, "shard {} is overloaded ({}): {}", shard, text.name,
                     text.description);
 }

@@ -17,6 +17,9 @@ struct HashRange {
   [[nodiscard]] bool has_range(const HashRange& other) const {
     return first <= other.first && other.last <= last;
   }
+  [[nodiscard]] bool has_common_hash(const HashRange& other) const {
+    return first <= other.last && other.first <= last;
+  }
   [[nodiscard]] bool has_hash(KeyHash hash) const { return first <= hash && hash <= last; }
 
   auto operator<=>(const HashRange&) const = default;

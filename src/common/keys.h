@@ -22,6 +22,9 @@ inline constexpr char result_hash_separator = '@';
 
 // The commands restore, import and delete-prefix of release 0.3 stored counters with this prefix.
 inline constexpr std::string_view fence_record_prefix = "\xFF\xFFtandemkv:fence:";
+// Y6: a node reads such a key to confirm that it leads. Nothing writes such a record, so its read
+// waits for no lock and no commit.
+inline constexpr std::string_view history_probe_prefix = "\xFF\xFFtandemkv:history:";
 
 // Scans, backups and exports omit such a record.
 inline bool is_internal_record(std::string_view key) {

@@ -68,6 +68,10 @@ class ShardTable {
   [[nodiscard]] bool is_child(ShardId shard) const { return shard > get_metadata_shard(); }
   // The shard of hash in the table that had only the first split_count splits.
   [[nodiscard]] ShardId get_earlier_shard(KeyHash hash, std::size_t split_count) const;
+  // Returns shard, or its ancestor that no split has created.
+  [[nodiscard]] ShardId get_founder(ShardId shard) const {
+    return get_earlier_shard(get_initial_range(shard).first, 0);
+  }
   // Returns shard, and all that have received hashes from it, in ascending order of their ids.
   [[nodiscard]] std::vector<ShardId> list_descendants(ShardId shard) const;
   // The range of shard at its creation. Precondition: has_shard(shard).

@@ -269,8 +269,9 @@ Status LocalCluster::wait_until_serving(Duration timeout) const {
     count = client->get_shard_count();
     for (const std::string& key : get_shard_table(*client).make_key_per_shard()) {
       while (!key.empty()) {  // The metadata shard has none.
-        const Reply reply =
-            client->open_session().execute_request(Request().get_size(key, "field"));
+        // A standby and a fenced cluster answer no other read.
+        const Reply reply = client->open_session().execute_request(
+            Request().get_field(std::string(history_probe_prefix) + key, "field"));
         if (reply.is_ok()) {
           break;
         }

@@ -13,10 +13,11 @@ bool LoggedCuts::is_enabled() const {
 }
 
 // CB4. The log may lack complete writes before the replay has ended, and while it has deferred
-// some. A handover needs a log that stops growing.
+// some. A handover needs a log that stops growing. A standby's cells are no consistent state.
 bool LoggedCuts::can_close_cuts() const {
   return is_enabled() && leader_.is_serving() && !leader_.is_paused() &&
-         executor_.get_latest().get_unreplayed().get_requests().empty();
+         executor_.get_latest().get_unreplayed().get_requests().empty() &&
+         executor_.get_latest().get_role().role != ShardRole::Standby;
 }
 
 void LoggedCuts::propose_lead(Epoch served_epoch) {
@@ -31,16 +32,15 @@ void LoggedCuts::raise_served_epoch(Epoch epoch) {
   }
   COVER_BRANCH("CB3_cut_closed");
   const ControlState& latest = executor_.get_latest();
-  const HashRange table_range = environment_.shards.get_range(raft_.get_shard());
   const TimeBounds time = environment_.cluster_clock.get_bounds();
-  // The node's table follows only committed splits.
   const CutDetail detail{
       get_successor(previous_epoch),
       epoch,
-      {table_range.first, std::min(table_range.last, latest.get_split().range.last)},
+      executor_.get_latest_hashes(),
       time.is_precise ? time.latest_ms : environment_.cluster_clock.get_history_time_ms(),
       time.is_precise,
-      latest.find_oldest_open_index(raft_.get_log().get_last_index() + 1)};
+      latest.find_oldest_open_index(raft_.get_log().get_last_index() + 1),
+      latest.get_role().role == ShardRole::Fenced};
   executor_.append_entry({.kind = EntryKind::Cut, .detail = encode_to_string(detail)});
   has_closed_cut_ = true;
   propose_lead(epoch);

@@ -207,7 +207,8 @@ bool ShardLeader::may_change_deadlines() const {
   // D1: no rebuild will follow, and the reads that succeed are right.
   const bool is_unreadable_sole_replica =
       raft_.get_condition() == CellCondition::Unreadable && environment_.replica_count == 1;
-  return leader_.is_serving() && !leader_.is_paused() &&
+  // CB12: a standby may yet get the renewal of a record.
+  return leader_.is_serving() && !leader_.is_paused() && executor_.is_primary() &&
          (!is_damaged(raft_.get_condition()) || is_unreadable_sole_replica) &&
          !executor_.get_hash_mismatch().is_set() && get_unreplayed_count() == 0;
 }
@@ -216,6 +217,7 @@ void ShardLeader::handle_commit() {
   executor_.release_entries();
   replies_.handle_commit();
   rules_.handle_commit();
+  role_changes_.handle_commit();
   replay_.resume_requests();
   if (publisher_) {
     publisher_->handle_commit();
@@ -298,6 +300,7 @@ void ShardLeader::interrupt_requests() {
   }
   replies_.interrupt_replies();
   anchor_requests_.interrupt_requests();
+  role_changes_.interrupt_changes();
   if (publisher_) {
     publisher_->end_streams();
   }

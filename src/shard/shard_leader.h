@@ -6,6 +6,7 @@
 #include "shard/recovery/replay.h"
 #include "shard/request/key_scanner.h"
 #include "shard/request/request_rules.h"
+#include "shard/role_changes.h"
 #include "shard/snapshot/snapshot_transfers.h"
 #include "shard/time/anchor_requests.h"
 #include "shard/time/expiry_scanner.h"
@@ -62,6 +63,7 @@ class ShardLeader {
   // A marker that belongs to no cut.
   LogIndex append_marker(std::string_view label) { return cuts_.append_marker(label); }
   [[nodiscard]] PlannedCuts& get_planned_cuts() { return cuts_; }
+  [[nodiscard]] RoleChanges& get_role_changes() { return role_changes_; }
   // CB1: a tick. See LoggedCuts::choose_epoch.
   void advance_epoch(Epoch highest_epoch) {
     cuts_.mark_cuts(logged_cuts_.choose_epoch(highest_epoch));
@@ -117,6 +119,7 @@ class ShardLeader {
   ExpiryScanner expiry_scanner_;
   KeyDeadlineAssigner deadline_assigner_{environment_, executor_, gate_};
   AnchorRequests anchor_requests_{environment_.cluster_clock, replies_};
+  RoleChanges role_changes_{environment_, raft_, leader_, executor_, gate_};
   KeyScanner key_scanner_;
   SnapshotTransfers snapshot_transfers_;
   Replay replay_;

@@ -510,9 +510,11 @@ struct AdminRequest {
   std::uint64_t tag = 0;
   std::string_view command;
   std::string_view arguments;
+  std::string_view payload;  // The bytes of the argument "payload". Needs cluster version 4.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.tag, self.command, self.arguments);
+    visit.visit_added_if(!self.payload.empty(), self.payload);
   }
 };
 

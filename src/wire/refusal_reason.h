@@ -19,6 +19,7 @@ enum class RefusalReason : std::uint8_t {
   InputQueue,
   DiskFull,
   KeyConversion,
+  NotPrimary,
   Unknown,  // Must be the last. It also stands for any higher value in a message.
 };
 inline constexpr std::size_t refusal_reason_count =
@@ -53,6 +54,8 @@ constexpr RefusalText get_refusal_text(RefusalReason reason) {
       return {"disk_full", "a replica's disk is full; reads and deletions still work"};
     case RefusalReason::KeyConversion:
       return {"key_conversion", "the idempotency keys of version 0.1.0 are still being converted"};
+    case RefusalReason::NotPrimary:
+      return {"not_primary", "the cluster is a standby, or was fenced when its standby took over"};
     case RefusalReason::Unknown:
       break;
   }

@@ -24,8 +24,6 @@ constexpr Duration max_read_interval = std::chrono::milliseconds(100);
 constexpr std::size_t max_slice_bytes = 256 * kibibyte;
 // Half of the reader's timeout. The query's other shards wait as long.
 constexpr Duration confirmation_timeout = std::chrono::seconds(1);
-// Nothing writes such a record, so its read waits for no lock and no commit.
-constexpr std::string_view history_probe_prefix = "\xFF\xFFtandemkv:history:";
 
 bool is_selected(const ChangeFilter& filter, std::string_view key) {
   return (filter.is_whole_key ? key == filter.key_prefix : key.starts_with(filter.key_prefix)) &&

@@ -129,13 +129,16 @@ TEST_P(ObjectStoreTest, ReadsWholeRangesOnly) {
   }
 }
 
-TEST_P(ObjectStoreTest, StoresObjectsUpToTheLimit) {
-  std::string bytes(max_object_bytes, 'x');
+TEST_P(ObjectStoreTest, StoresLargeObjectsButNoneAboveTheLimit) {
+  std::string bytes(std::size_t{80} << 20, 'x');
   bytes.back() = 'y';
   EXPECT_TRUE(create_object("large", bytes));
   EXPECT_FALSE(create_object("large", bytes));
   EXPECT_TRUE(read_object("large") == bytes);
-  EXPECT_EQ(store_->create_object("larger", bytes + 'z').get_status().code,
+  const auto untouched_bytes = std::make_unique_for_overwrite<char[]>(max_object_bytes + 1);
+  EXPECT_EQ(store_->create_object("larger", {untouched_bytes.get(), max_object_bytes + 1})
+                .get_status()
+                .code,
             ErrorCode::InvalidArgument);
 }
 

@@ -1,6 +1,7 @@
 """Damaged objects, gaps, replaced clusters, retention and erasure."""
 
 import json
+import random
 import shutil
 import signal
 import subprocess
@@ -8,11 +9,12 @@ import time
 
 import pytest
 import tandemkv
-from tandemkv import Request
+from tandemkv import Range, Request
 
 from archive_support import Archive, wait_for_condition
 from archive_times import format_time, parse_cuts
 from cluster_fixtures import BIN_DIRECTORY, run_cluster
+from sample_records import export_cluster
 
 
 @pytest.fixture
@@ -106,6 +108,28 @@ def test_a_gap_has_no_cut_and_ends_with_new_bases(cluster, archive):
     (_, earlier_number), (_, later_number) = parse_cuts(error)
     assert "is in a gap" in error and later_number == earlier_number + 1
     assert "A gap follows" in archive.run_command("archive", "verify", archive.url).stdout
+
+
+def test_archives_an_entry_above_64_mebibytes(cluster, archive):
+    """The entry has the request's result, and the members that it adds and removes."""
+    with tandemkv.Client(cluster.config_path, default_timeout=60) as client:
+        session = client.open_session()
+        for _ in range(10):
+            request = Request()
+            for _ in range(400):
+                request.set_score("{player}", "ranks", random.randbytes(4096), 1)
+            session.execute_request(request)
+        for field in "abcd":
+            save = random.randbytes(8_300_000)
+            session.execute_request(Request().set_field("{player}:saves", field, save))
+        archive.start_archiver()
+        archive.wait_for_new_cut()
+        request = Request().get_record("{player}:saves").remove_range("{player}", "ranks", Range())
+        for _ in range(3500):
+            request.add_member("{player}", "friends", random.randbytes(4096))
+        session.execute_request(request)
+    assert archive.export_records(archive.wait_for_new_cut()) == export_cluster(cluster)
+    assert max(path.stat().st_size for path in list_objects(archive, "segments")) > 2**26
 
 
 def test_continues_after_the_directory_was_unavailable(cluster, archive, tmp_path):

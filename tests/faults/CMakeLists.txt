@@ -4,9 +4,11 @@ foreach(scenario process_faults disk_faults total_crash two_of_five hung_reads h
     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR} ${scenario}
       --bin-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --duration 5 --rate 1000 --sessions 500)
 endforeach()
-add_test(NAME faults.archive_faults
-  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR} archive_faults
-    --bin-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --duration 20 --rate 1000 --sessions 500)
+foreach(scenario archive_faults standby_failover)
+  add_test(NAME faults.${scenario}
+    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR} ${scenario}
+      --bin-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --duration 20 --rate 1000 --sessions 500)
+endforeach()
 
 add_library(disk_stall MODULE disk_stall.c)
 set_target_properties(disk_stall PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from archive_scenario import run_archive_faults
+from archive_scenario import run_archive_faults, run_standby_failover
 from cluster import NODE_IDS, SHARD_COUNT, SPARE_NODE_IDS, Json, require_condition, wait_until
 from datagram_scenarios import DATAGRAM_CLIENTS, run_blocked_datagrams, run_lossy_datagrams
 from gateway_failover import run_gateway_failover
@@ -503,6 +503,7 @@ SCENARIOS = {
     "planned_restart": Scenario(run_planned_restart, QUICK_LEADER_RETURN),
     "node_replacement": Scenario(run_node_replacement, SMALL_CAPACITIES),
     "archive_faults": Scenario(run_archive_faults, QUICK_LEADER_RETURN),
+    "standby_failover": Scenario(run_standby_failover, QUICK_LEADER_RETURN),
     "three_of_five": Scenario(run_three_of_five),
     "two_of_five": Scenario(run_two_of_five),
     "cpu_overload": Scenario(make_cpu_shortage(0.001, 0.04, answers_status=False)),

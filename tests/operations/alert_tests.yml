@@ -157,6 +157,8 @@ tests:
       - {series: 'tandemkv_archive_base_interval_seconds{cluster="game", instance="2"}', values: "86400x20"}
       - {series: 'tandemkv_archive_shards_without_base{cluster="game", instance="3"}', values: "1x20"}
       - {series: 'tandemkv_archive_last_cut{cluster="game", instance="3"}', values: "500x20"}
+      - {series: 'tandemkv_standby_lag_seconds{cluster="current", instance="5"}', values: "3x20"}
+      - {series: 'tandemkv_standby_lag_seconds{cluster="game", instance="6"}', values: "3+60x20"}
       - {series: 'up{cluster="game", instance="4", job="tandemkv-archive"}', values: "0x20"}
     promql_expr_test:
       - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
@@ -165,4 +167,5 @@ tests:
           - {labels: '{alertname="TandemKVArchiveBehind", cluster="game"}', value: 1}
           - {labels: '{alertname="TandemKVArchiveGap", cluster="game"}', value: 2}
           - {labels: '{alertname="TandemKVArchiveBaseOverdue", cluster="game"}', value: 1}
+          - {labels: '{alertname="TandemKVStandbyBehind", cluster="game"}', value: 1}
           - {labels: '{alertname="TandemKVArchiverDown", cluster="game"}', value: 1}

@@ -14,7 +14,7 @@ import pytest
 import redis
 
 from archive_support import Archive
-from cluster_fixtures import SOURCE_DIRECTORY, Cluster, reserve_ports
+from cluster_fixtures import SOURCE_DIRECTORY, Cluster, reserve_ports, run_cluster
 from operations_support import (
     connect_redis, fetch_metrics, fetch_page, parse_metrics, restart_with_disk_faults,
     start_monitored_gateway, wait_until,
@@ -54,12 +54,27 @@ def cluster(tmp_path):
 
 
 @pytest.fixture
-def archiver(cluster, tmp_path):
+def archive(cluster, tmp_path):
+    with Archive(cluster, tmp_path) as archive:
+        yield archive
+
+
+@pytest.fixture
+def archiver(archive):
     """The metrics address of one that has a cut."""
     address = f"127.0.0.1:{reserve_ports(1)}"
-    with Archive(cluster, tmp_path) as archive:
-        archive.start_archiver("--metrics-address", address)
-        archive.wait_for_new_cut()
+    archive.start_archiver("--metrics-address", address)
+    archive.wait_for_new_cut()
+    return address
+
+
+@pytest.fixture
+def applier(archive, archiver):
+    """The metrics address of `standby follow`."""
+    address = f"127.0.0.1:{reserve_ports(1)}"
+    with run_cluster("--nodes=1", "--shards=1") as standby:
+        archive.start_applier(standby, "--metrics-address", address)
+        wait_until(lambda: "the standby follows" in archive.log_path.read_text())
         yield address
 
 
@@ -79,10 +94,12 @@ def test_targets_are_at_the_addresses_of_the_machines(cluster):
         assert f'tandemkv_build_info{{version="{version}"' in fetch_page(target, "/metrics")[1]
 
 
-def test_rules_and_dashboard_use_existing_metrics_and_the_manual_has_them_all(cluster, archiver):
+def test_rules_and_dashboard_use_existing_metrics_and_the_manual_has_them_all(
+        cluster, archiver, applier):
     with start_monitored_gateway(cluster) as gateway:
         names = {sample.split("{")[0]
-                 for address in (list_targets(cluster)[0], gateway.metrics_address, archiver)
+                 for address in (list_targets(cluster)[0], gateway.metrics_address, archiver,
+                                 applier)
                  for sample in fetch_metrics(address)}
     for name in ("alerts.yml", "grafana-dashboard.json"):
         references = set(re.findall(r"tandemkv_(\w+)", (MONITORING_DIRECTORY / name).read_text()))
@@ -92,15 +109,17 @@ def test_rules_and_dashboard_use_existing_metrics_and_the_manual_has_them_all(cl
     assert families - set(re.findall(r"`(\w+)", manual)) == set()
 
 
-def test_recovery_point_is_the_age_of_the_last_cut(cluster, archiver):
+def test_recovery_point_is_the_age_of_the_last_cut(cluster, archiver, applier):
     group = json.loads(cluster.run_client_command("metrics-targets", "--archiver", archiver))[-1]
     assert (group["targets"], group["labels"]["job"]) == ([archiver], "tandemkv-archive")
     metrics = fetch_metrics(archiver)
     assert metrics["archive_last_cut"] > 0 and metrics["archive_shards_without_base"] == 0
     cluster.signal_nodes(signal.SIGKILL, "[12]")
     wait_until(lambda: fetch_metrics(archiver)["archive_recovery_point_seconds"] > 5)
+    assert fetch_metrics(applier)["standby_lag_seconds"] > 5
     cluster.start_nodes()
     wait_until(lambda: fetch_metrics(archiver)["archive_recovery_point_seconds"] < 5)
+    wait_until(lambda: fetch_metrics(applier)["standby_lag_seconds"] < 5)
 
 
 def test_every_alert_has_a_runbook_line():

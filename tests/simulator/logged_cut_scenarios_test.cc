@@ -2,6 +2,7 @@
 
 #include "raft/entry_checksum.h"
 #include "simulator/cluster/change_history.h"
+#include "tests/simulator/role_support.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -193,6 +194,28 @@ TEST_F(LoggedCutScenario, CutBehindSplitLacksHashesOfChild) {
   });
 
   EXPECT_EQ(read_last_cut(first_shard).hashes, (HashRange{0, 999}));
+}
+
+TEST_F(LoggedCutScenario, StandbyClosesNoCutAndFencedShardSaysSoToItsReader) {
+  options_.settings.cut_interval = 200ms;
+  start_cluster();
+  run_for(1s);
+  EXPECT_FALSE(read_last_cut(first_shard).is_fenced);
+  submit_role_change(wait_for_leader(), first_shard, {ShardRole::Standby, "first"});
+  run_for(1s);
+  const std::size_t cut_count = count_complete_cuts();
+  run_for(1s);
+  EXPECT_EQ(count_complete_cuts(), cut_count);
+
+  submit_role_change(wait_for_leader(), first_shard, {ShardRole::Fenced, "second"});
+  run_for(1s);
+  EXPECT_TRUE(read_last_cut(first_shard).is_fenced);
+  // A feed that does not follow the log ends only at a confirmed leader (Y6).
+  ChangeFeed feed(
+      {}, {{first_shard, 1}}, /*follows_log=*/false, [](const LoggedWrite&) {},
+      [](ShardId, const HistoryGap&) {});
+  run_change_feed(*cluster_, feed, 5s);
+  EXPECT_FALSE(cluster_->has_violation());
 }
 
 TEST_F(LoggedCutScenario, LogsNoCutBelowClusterVersion4) {

@@ -5,6 +5,7 @@
 
 #include "simulator/cluster/change_history.h"
 #include "store/store_keys.h"
+#include "tests/simulator/role_support.h"
 #include "tests/simulator/scenario_fixture.h"
 
 namespace tandemkv::simulator {
@@ -122,6 +123,18 @@ TEST_F(UnreplayedRequestScenario, ClosesNoCutUntilTheReplay) {
   restart_former_leader();
   wait_until("a cut is complete",
              [&] { return cluster_->get_cuts().list_complete_cuts().size() > cut_count; });
+}
+
+// CB12: the later replay would skip a complete write.
+TEST_F(UnreplayedRequestScenario, RefusesChangeOfRole) {
+  start_with_cold_record();
+  lose_leader_after(make_set(Strong, "owner", "player:7"));
+  const PendingRole reply =
+      submit_role_change(wait_for_leader(), first_shard, {ShardRole::Fenced, "cursor"});
+  wait_until("the change has a reply", [&] { return reply->has_value(); });
+
+  EXPECT_EQ(reply->value().get_status().code, ErrorCode::Unavailable);
+  restart_former_leader();
 }
 
 // R11: the later replay would skip a complete write of a fenceable client.

@@ -53,7 +53,7 @@ def run_minio(directory):
 
 
 class Archive(contextlib.AbstractContextManager):
-    """The commands for one URL. At its exit, it kills its archivers and prints their log."""
+    """The commands for one URL. At its exit, it kills its processes and prints their log."""
 
     def __init__(self, cluster, directory, url=None, environment=None):
         self.cluster = cluster
@@ -69,12 +69,20 @@ class Archive(contextlib.AbstractContextManager):
         if self.log_path.exists():
             print(self.log_path.read_text())
 
-    def start_archiver(self, *options):
+    def start_process(self, *arguments):
         with self.log_path.open("a") as log:
-            self.processes.append(subprocess.Popen(
-                [self.cluster.program, "archive", "run", self.url, "--config",
-                 self.cluster.config_path, *options], env=self.environment, stdout=log, stderr=log))
+            self.processes.append(subprocess.Popen([self.cluster.program, *arguments],
+                                                   env=self.environment, stdout=log, stderr=log))
         return self.processes[-1]
+
+    def start_archiver(self, *options):
+        return self.start_process("archive", "run", self.url, "--config", self.cluster.config_path,
+                                  *options)
+
+    def start_applier(self, standby, *options):
+        wait_for_condition(self.list_end_cuts)
+        return self.start_process("standby", "follow", self.url, "--config", standby.config_path,
+                                  *options)
 
     def kill_archivers(self):
         while self.processes:

@@ -24,7 +24,9 @@ class TradeLedger:
     def __init__(self, config_path, trader_count=4, pause_seconds=0.004):
         self.client = tandemkv.Client(config_path, default_timeout=5)
         self.trader_count, self.pause_seconds = trader_count, pause_seconds
-        self.trades = {}  # By name: the start time, the end time, and True if it was applied.
+        # By name: the start time, the end time, and True if it was applied, or None if unknown.
+        self.trades = {}
+        self.requests = {}  # By name.
         self.is_stopped = threading.Event()
         request = Request()
         for account in ACCOUNTS:
@@ -60,22 +62,21 @@ class TradeLedger:
                        .increment_field(seller, "coins", 10).add_to_field(MARKET, "coins", 1)
                        .set_field(seller, f"sold:{name}", "1")
                        .set_field(buyer, f"bought:{name}", "1"))
-            start_time = time.time()
+            start_time, self.requests[name] = time.time(), request
             is_applied = self.execute_until_decided(session, request)
             self.trades[name] = (start_time, time.time(), is_applied)
             owners[item] = buyer if is_applied else owners[item]
 
-    @staticmethod
-    def execute_until_decided(session, request):
-        for _ in range(60):
+    def execute_until_decided(self, session, request):
+        while True:
             try:
                 session.execute_request(request)
                 return True
             except tandemkv.ConditionFailedError:
                 return False
             except tandemkv.TandemKVError:
-                time.sleep(0.05)
-        raise AssertionError("a trade had no outcome after 60 attempts")
+                if self.is_stopped.wait(0.05):
+                    return None
 
     def run_chain(self):
         """Writes ascending numbers to the links in turn. Each follows the last one causally."""
@@ -88,6 +89,7 @@ class TradeLedger:
             except tandemkv.TandemKVError:
                 # A failover loses only the writes after the last one that went to another shard.
                 number = max(0, number - len(LINKS))
+                time.sleep(0.02)
 
     def check_export(self, text, earliest_time, latest_time):
         """text has the ledger's records and keys at a cut between those times."""
@@ -103,7 +105,9 @@ class TradeLedger:
 
         assert list_names("item:") == sorted(ACCOUNTS), "an item has no owner, or several"
         keys = {key.removeprefix(KEY_PREFIX) for key in records if key.startswith(KEY_PREFIX)}
-        applied_names = sorted(name for name in keys if self.trades[name][2])
+        sold_names = set(list_names("sold:"))
+        applied_names = sorted(name for name in keys if self.trades[name][2] or
+                               (self.trades[name][2] is None and name in sold_names))
         assert list_names("sold:") == list_names("bought:") == applied_names, \
             "the keys and the effects of the trades differ"
         assert fees == len(applied_names), "the fees and the keys differ"

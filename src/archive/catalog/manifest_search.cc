@@ -110,7 +110,14 @@ Result<Manifest> read_retained_manifest(ArchiveCatalog& catalog, std::uint64_t n
 
 Result<Manifest> find_manifest_before(ArchiveCatalog& catalog, std::int64_t time_ms,
                                       Manifest last) {
-  if (last.index.get_latest_time_ms() <= time_ms) {
+  return find_last_manifest(catalog, std::move(last), [&](const ManifestIndex& manifest) {
+    return manifest.get_latest_time_ms() <= time_ms;
+  });
+}
+
+Result<Manifest> find_last_manifest(ArchiveCatalog& catalog, Manifest last,
+                                    const std::function<bool(const ManifestIndex&)>& is_early) {
+  if (is_early(last.index)) {
     return last;
   }
   const Result<std::uint64_t> first_number = catalog.find_first_number(manifest_directory);
@@ -124,7 +131,7 @@ Result<Manifest> find_manifest_before(ArchiveCatalog& catalog, std::int64_t time
     if (!manifest.is_ok()) {
       return manifest;
     }
-    if (manifest->number != 0 && manifest->index.get_latest_time_ms() > time_ms) {
+    if (manifest->number != 0 && !is_early(manifest->index)) {
       end = number;
     } else {
       begin = number + 1;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -31,8 +32,11 @@ Result<Manifest> read_first_manifest(ArchiveCatalog& catalog);
 Result<Manifest> read_last_manifest(ArchiveCatalog& catalog);
 // The number of the result is 0 if that manifest has been pruned. It is an error if it is missing.
 Result<Manifest> read_retained_manifest(ArchiveCatalog& catalog, std::uint64_t number);
-// Returns the last manifest up to last whose entries have no time after time_ms. The number of the
-// result is 0 if there is none.
+// Returns the last manifest up to last for which is_early holds, as it must for all earlier ones.
+// The number of the result is 0 if there is none.
+Result<Manifest> find_last_manifest(ArchiveCatalog& catalog, Manifest last,
+                                    const std::function<bool(const ManifestIndex&)>& is_early);
+// The same for the manifests whose entries have no time after time_ms.
 Result<Manifest> find_manifest_before(ArchiveCatalog& catalog, std::int64_t time_ms, Manifest last);
 
 // Fails if the time of selector is outside the archive, or in a period without a cut.

@@ -39,6 +39,10 @@ bool ManifestIndex::is_time_precise() const {
                              [](const Shard& item) { return item.cut.detail.is_time_precise; });
 }
 
+bool ManifestIndex::is_fenced() const {
+  return std::ranges::all_of(shards, [](const Shard& item) { return item.cut.detail.is_fenced; });
+}
+
 Status check_manifest(const ManifestIndex& manifest) {
   constexpr std::uint64_t hash_count = std::uint64_t{1} << 32;
   std::uint64_t next_hash = 0;

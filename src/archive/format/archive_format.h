@@ -16,6 +16,7 @@
 namespace tandemkv {
 
 inline constexpr std::string_view archive_identity_name = "identity";
+inline constexpr std::string_view promotion_name = "promotion";
 inline constexpr std::string_view manifest_directory = "manifests";
 inline constexpr std::string_view renewal_directory = "renewals";
 inline constexpr std::string_view segment_directory = "segments";
@@ -29,6 +30,13 @@ struct ArchiveIdentity {
   std::string cluster_name;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.cluster_id, self.cluster_name); }
+};
+
+// CB14: of promotion_name. It makes the archivers fence their cluster.
+struct PromotionIndex {
+  ClusterId standby_cluster_id = ClusterId::None;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.standby_cluster_id); }
 };
 
 // How the shards are divided among the archivers.
@@ -163,9 +171,10 @@ struct ManifestIndex {
     ArchivedCut cut;
     SegmentId segment;  // Has the entry of cut.
     BaseReference base;
+    LogIndex gapless_index = 0;  // As in SegmentChunk.
 
     static void visit_fields(auto& self, auto& visit) {
-      visit(self.shard, self.cut, self.segment, self.base);
+      visit(self.shard, self.cut, self.segment, self.base, self.gapless_index);
     }
   };
 
@@ -173,13 +182,16 @@ struct ManifestIndex {
   std::vector<Shard> shards;  // In ascending order of their hashes.
   std::vector<std::string> strong_only_fields;
   Partitioning partitioning;  // Of the segments after the cut.
+  // Rises at each manifest to which the entries since the previous one are incomplete.
+  std::uint64_t gap_count = 0;
 
   // Of the entries of shards. Precondition: check_manifest has succeeded.
   [[nodiscard]] std::int64_t get_earliest_time_ms() const;
   [[nodiscard]] std::int64_t get_latest_time_ms() const;
   [[nodiscard]] bool is_time_precise() const;
+  [[nodiscard]] bool is_fenced() const;
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.epoch, self.shards, self.strong_only_fields, self.partitioning);
+    visit(self.epoch, self.shards, self.strong_only_fields, self.partitioning, self.gap_count);
   }
 };
 

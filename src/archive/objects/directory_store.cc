@@ -79,6 +79,8 @@ Result<std::optional<std::string>> DirectoryStore::execute_read(std::string_view
                       path.native(), byte_count, max_object_bytes);
   } else if (!range) {
     range = {0, byte_count};
+  } else {
+    range->byte_count = std::min(range->byte_count, byte_count);  // It can be of a damaged header.
   }
   std::string bytes(range->byte_count, '\0');
   if (::fseeko(file.get(), static_cast<off_t>(range->offset), SEEK_SET) != 0) {

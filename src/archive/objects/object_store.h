@@ -13,8 +13,9 @@
 
 namespace tandemkv {
 
-// So that one request stores an object, and no upload has several parts.
-inline constexpr std::size_t max_object_bytes = std::size_t{64} << 20;
+// One request stores an object, which S3 permits up to 5 GB. Few exceed 16 MiB, but a segment must
+// hold any entry, and so any frame of a node (max_node_frame_bytes).
+inline constexpr std::size_t max_object_bytes = std::size_t{2} << 30;
 
 // What interrupted creations leave. Deleting an object there can only fail a running creation.
 inline constexpr std::string_view incomplete_object_directory = "incomplete";

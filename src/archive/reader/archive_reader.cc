@@ -66,36 +66,51 @@ Status ArchiveReader::prepare_reads(const std::vector<std::string>& keys,
     selected_shards.insert(shards.begin(), shards.end());
   }
   std::erase_if(selected_shards, [&](ShardId shard) { return !has_shard(shard); });
-  Result<std::unique_ptr<RunFile>> file = RunFile::create_file();
-  auto lock_effects =
-      file.is_ok() ? resolve_cut_locks(pool_, manifest_.index, report_progress) : file.get_status();
+  auto lock_effects = resolve_cut_locks(pool_, manifest_.index, report_progress);
   if (!lock_effects.is_ok()) {
     return lock_effects.get_status();
   }
-  run_file_ = std::move(*file);
   std::vector<SourceShard*> shards;
   for (const ShardId id : selected_shards) {
-    // The sort of a larger buffer misses the CPU's caches.
-    constexpr std::size_t max_buffer_bytes = std::size_t{16} << 20;
     SourceShard& shard = *shards.emplace_back(&shards_.at(id));
-    shard.effects.emplace(
-        *run_file_, std::min(options_.buffer_bytes / selected_shards.size(), max_buffer_bytes));
     shard.lock_effects = std::move((*lock_effects)[shard.item_index]);
   }
   return replay_effects(shards, names, report_progress);
 }
 
+Status ArchiveReader::prepare_hashes(const std::vector<HashRange>& ranges,
+                                     const ProgressHandler& report_progress) {
+  std::vector<SourceShard*> shards;
+  for (auto& item : shards_) {
+    if (std::ranges::any_of(ranges, [&](const HashRange& range) {
+          return range.has_common_hash(get_item(item.second).cut.detail.hashes);
+        })) {
+      shards.push_back(&item.second);
+    }
+  }
+  return replay_effects(shards, {""}, report_progress);
+}
+
 Status ArchiveReader::replay_effects(const std::vector<SourceShard*>& shards,
                                      const std::vector<std::string>& key_prefixes,
                                      const ProgressHandler& report_progress) {
+  Result<std::unique_ptr<RunFile>> file = RunFile::create_file();
+  if (!file.is_ok()) {
+    return file.get_status();
+  }
+  run_file_ = std::move(*file);
   std::vector<LogSpan> spans;
-  for (const SourceShard* shard : shards) {
-    const ManifestIndex::Shard& item = manifest_.index.shards[shard->item_index];
+  for (SourceShard* shard : shards) {
+    // The sort of a larger buffer misses the CPU's caches.
+    constexpr std::size_t max_buffer_bytes = std::size_t{16} << 20;
+    shard->effects.emplace(*run_file_,
+                           std::min(options_.buffer_bytes / shards.size(), max_buffer_bytes));
+    const ManifestIndex::Shard& item = get_item(*shard);
     spans.push_back({item.shard, item.segment, item.base.id.index, item.cut.index});
   }
   const auto add_effects = [&](const ReplayedEntry& replayed) {
     SourceShard& shard = *shards[replayed.span_index];
-    const ManifestIndex::Shard& item = manifest_.index.shards[shard.item_index];
+    const ManifestIndex::Shard& item = get_item(shard);
     Status status = check_span_end(item, replayed.index, replayed.entry);
     bool is_selected = false;
     visit_effects(replayed.entry.effects, [&](const Effect& effect, bool is_new_record) {
@@ -150,30 +165,50 @@ Status ArchiveReader::read_shard(std::size_t job_index, ShardId shard, std::stri
     return check_complete();
   }
   const SourceShard& source = shards_.at(shard);
-  const ManifestIndex::Shard& item = manifest_.index.shards[source.item_index];
-  CHECK_INVARIANT(source.effects.has_value(), "shard={} is not prepared", item.shard);
   RecordExporter exporter(handle_operation);
   for (const std::string& effects : source.lock_effects) {
     exporter.add_effects(effects, key_prefix);
   }
-  const KeyRange range = get_key_prefix_range(archived_generation_prefix, key_prefix);
-  std::vector<PairSource> sources{BaseReader(pool_.get_catalog(job_index), item.base.id, range)};
-  source.effects->append_sources(range, sources);
   ByteBuffer pairs;
   const auto export_pairs = [&] {
     Status status = exporter.add_pairs(pairs.get_view());
     pairs.clear_contents();
     return status;
   };
-  // A base from before a split has the keys of both halves.
-  Status status = merge_pairs(std::move(sources), range, [&](const StorePair& pair) {
-    if (!pair.value.empty() && has_stored_hash(item.cut.detail.hashes, pair.key)) {
-      encode_fields(pairs, pair);
-    }
+  const KeyRange range = get_key_prefix_range(archived_generation_prefix, key_prefix);
+  Status status = merge_cells(job_index, source, range, [&](const StorePair& pair) {
+    encode_fields(pairs, pair);
     return pairs.get_size() < batch_bytes ? Status() : export_pairs();
   });
   status = status.is_ok() ? export_pairs() : status;
   return status.is_ok() ? exporter.finish_shard() : status;
+}
+
+Status ArchiveReader::read_cells(std::size_t job_index, HashRange hashes,
+                                 const PairHandler& handle_pair) {
+  KeyRange range = get_key_prefix_range(archived_generation_prefix, "");
+  range.hashes = hashes;
+  Status status;
+  for (const auto& [id, shard] : shards_) {
+    if (status.is_ok() && hashes.has_common_hash(get_item(shard).cut.detail.hashes)) {
+      status = merge_cells(job_index, shard, range, handle_pair);
+    }
+  }
+  return status;
+}
+
+Status ArchiveReader::merge_cells(std::size_t job_index, const SourceShard& shard,
+                                  const KeyRange& range, const PairHandler& handle_pair) {
+  const ManifestIndex::Shard& item = get_item(shard);
+  CHECK_INVARIANT(shard.effects.has_value(), "shard={} is not prepared", item.shard);
+  std::vector<PairSource> sources{BaseReader(pool_.get_catalog(job_index), item.base.id, range)};
+  shard.effects->append_sources(range, sources);
+  // A base from before a split has the keys of both halves.
+  const HashRange hashes{std::max(range.hashes.first, item.cut.detail.hashes.first),
+                         std::min(range.hashes.last, item.cut.detail.hashes.last)};
+  return merge_pairs(std::move(sources), range, [&](const StorePair& pair) {
+    return !pair.value.empty() && has_stored_hash(hashes, pair.key) ? handle_pair(pair) : Status();
+  });
 }
 
 }  // namespace tandemkv

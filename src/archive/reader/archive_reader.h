@@ -46,6 +46,12 @@ class ArchiveReader final : public BackupSource {
   Status read_shard(std::size_t job_index, ShardId shard, std::string_view key_prefix,
                     const OperationHandler& handle_operation) override;
 
+  // For a standby, in place of prepare_reads and read_shard. The second passes the cells of hashes,
+  // which is one of ranges, without the effects of locks. Their keys ascend within each shard.
+  Status prepare_hashes(const std::vector<HashRange>& ranges,
+                        const ProgressHandler& report_progress);
+  Status read_cells(std::size_t job_index, HashRange hashes, const PairHandler& handle_pair);
+
  private:
   struct SourceShard {
     std::size_t item_index = 0;           // In the manifest.
@@ -53,6 +59,11 @@ class ArchiveReader final : public BackupSource {
     std::vector<std::string> lock_effects;
   };
 
+  [[nodiscard]] const ManifestIndex::Shard& get_item(const SourceShard& shard) const {
+    return manifest_.index.shards[shard.item_index];
+  }
+  Status merge_cells(std::size_t job_index, const SourceShard& shard, const KeyRange& range,
+                     const PairHandler& handle_pair);
   Status replay_effects(const std::vector<SourceShard*>& shards,
                         const std::vector<std::string>& key_prefixes,
                         const ProgressHandler& report_progress);

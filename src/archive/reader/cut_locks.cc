@@ -47,7 +47,7 @@ Result<std::vector<std::vector<std::string>>> resolve_cut_locks(
   std::vector<OpenTransactions> shards(shard_count);
   std::vector<LogSpan> spans(shard_count);
   Status status = pool.process_items(shard_count, [&](std::size_t job_index, std::size_t index) {
-    const auto& [shard, cut, segment, base] = manifest.shards[index];
+    const auto& [shard, cut, segment, base, gapless_index] = manifest.shards[index];
     shards[index].later.shard = shard;
     spans[index] = {shard, segment, std::max(cut.detail.oldest_open_index, base.id.index),
                     cut.index};

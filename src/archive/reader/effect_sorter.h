@@ -45,7 +45,6 @@ class EffectSorter {
     int level = 0;  // The number of merges that its pairs have passed.
     std::vector<PairBlock> blocks;
   };
-  using PairHandler = std::function<Status(const StorePair&)>;
 
   void append_sources(std::span<const SortedRun> runs, const KeyRange& range,
                       std::vector<PairSource>& sources) const;

@@ -125,8 +125,8 @@ class ReplayPlanner {
 using ReplayHandler = std::function<Status(const ReplayedEntry&)>;
 
 // Passes the entries from next_index on, and advances that.
-Status replay_chunk(const BlockRange& range, const ChunkUse& use, LogIndex& next_index,
-                    const ReplayHandler& handle_entry) {
+Status replay_chunk(std::size_t job_index, const BlockRange& range, const ChunkUse& use,
+                    LogIndex& next_index, const ReplayHandler& handle_entry) {
   const Result<std::string> runs = range.decode_block(use.runs);
   if (!runs.is_ok()) {
     return runs.get_status();
@@ -138,7 +138,8 @@ Status replay_chunk(const BlockRange& range, const ChunkUse& use, LogIndex& next
     const Status status =
         visit_checked_entries(use.shard, run, [&](Position position, const Entry& entry) {
           if (position.index == next_index && next_index <= use.last_index) {
-            handler_status = handle_entry({use.span_index, use.shard, next_index++, entry});
+            handler_status =
+                handle_entry({job_index, use.span_index, use.shard, next_index++, entry});
           }
           return handler_status;
         });
@@ -170,10 +171,11 @@ Status replay_segments(CatalogPool& pool, std::span<const SegmentUse> uses,
       span_chunks[chunk.span_index].emplace_back(&*ranges[index], &chunk);
     }
   }
-  return pool.process_items(span_chunks.size(), [&](std::size_t, std::size_t span_index) {
+  return pool.process_items(span_chunks.size(), [&](std::size_t job, std::size_t span_index) {
     LogIndex next_index = next_indexes[span_index];  // Its neighbors belong to other threads.
     for (const auto& [range, chunk] : span_chunks[span_index]) {
-      if (Status error = replay_chunk(*range, *chunk, next_index, handle_entry); !error.is_ok()) {
+      if (Status error = replay_chunk(job, *range, *chunk, next_index, handle_entry);
+          !error.is_ok()) {
         return error;
       }
     }

@@ -17,6 +17,7 @@ struct LogSpan {
 };
 
 struct ReplayedEntry {
+  std::size_t job_index = 0;  // In the pool.
   std::size_t span_index = 0;
   ShardId shard{};  // Whose log has it.
   LogIndex index = 0;

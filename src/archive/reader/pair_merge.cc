@@ -29,7 +29,7 @@ struct PairCursor {
 
 // The first source, a base, has most keys. So it passes them in a loop with one comparison each.
 Status merge_pairs(std::vector<PairSource> sources, const KeyRange& range,
-                   const std::function<Status(const StorePair&)>& handle_pair) {
+                   const PairHandler& handle_pair) {
   std::vector<PairCursor> cursors(sources.size());
   std::vector<PairCursor*> heap;
   // Of equal keys, that of the last source is at the top.

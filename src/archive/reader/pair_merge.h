@@ -13,11 +13,12 @@ namespace tandemkv {
 
 // Returns the next encoded StorePairs of a sequence in key order, or an empty string at its end.
 using PairSource = std::function<Result<std::string>()>;
+using PairHandler = std::function<Status(const StorePair&)>;
 
 // Passes each key of sources in range once, in key order, with the value of the last source that
 // has it. That includes deletions. It ignores range.hashes.
 Status merge_pairs(std::vector<PairSource> sources, const KeyRange& range,
-                   const std::function<Status(const StorePair&)>& handle_pair);
+                   const PairHandler& handle_pair);
 
 // Returns the items that can have keys of range, given the ascending last key of each.
 template <typename Item>

@@ -3,14 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <condition_variable>
 
+#include "archive/standby/role_client.h"
 #include "archive/writer/archive_pruning.h"
 #include "archive/writer/base_archiver.h"
 #include "archive/writer/log_archiver.h"
 #include "archive/writer/manifest_writer.h"
 #include "backup/cluster_reader.h"
 #include "cluster/admin/settings_client.h"
+#include "common/cluster_id.h"
 
 namespace tandemkv {
 namespace {
@@ -44,6 +45,20 @@ Status enable_cuts(AdminClient& admin, const ClusterMap& map) {
   return set_stored_settings(admin, {"settings.cut_interval=1s"}).get_status();
 }
 
+// CB14. Every part does it for all shards, since the others may be down.
+Status fence_after_promotion(ArchiveCatalog& catalog, RoleClient& client, bool& is_fenced) {
+  const auto promotion = catalog.find_object<PromotionIndex>(std::string(promotion_name));
+  if (!promotion.is_ok() || !*promotion) {
+    return promotion.get_status();
+  }
+  Status status = set_cluster_role(client, ShardRole::Fenced);
+  if (is_fenced = status.is_ok(); is_fenced) {
+    spdlog::warn("the cluster is fenced, since its standby {} takes over",
+                 format_cluster_id((*promotion)->index.standby_cluster_id));
+  }
+  return status;
+}
+
 }  // namespace
 
 Status Archiver::start_threads(AdminClient& admin) {
@@ -62,64 +77,46 @@ Status Archiver::start_threads(AdminClient& admin) {
     return status;
   }
   const SegmentStream stream{*partitioning, options_.part.number};
-  threads_.emplace_back(
+  tasks_.start_thread(
       [this, stream, client = admin.open_sibling(), catalog = root->open_sibling()]() mutable {
         LogArchiver archiver(*client, catalog, stream, state_);
-        repeat_step("archive the log", 100ms, [&] { return archiver.run_step(); });
+        tasks_.repeat_step("archive the log", 100ms, [&] { return archiver.run_step(); });
       });
-  threads_.emplace_back([this, stream, client = admin.open_sibling(),
-                         pool = CatalogPool(*root, options_.job_count)]() mutable {
+  tasks_.start_thread([this, stream, client = admin.open_sibling(),
+                       pool = CatalogPool(*root, options_.job_count)]() mutable {
     BaseArchiver archiver(*client, pool, stream, options_.base_interval, state_);
-    repeat_step("take a base", 500ms, [&] {
+    tasks_.repeat_step("take a base", 500ms, [&] {
       client->poll_connections();  // It may have to prove a new certificate.
-      return archiver.run_step(stop_source_.get_token());
+      return archiver.run_step(tasks_.get_stop_token());
     });
   });
-  threads_.emplace_back([this, stream, catalog = root->open_sibling()]() mutable {
+  tasks_.start_thread([this, stream, catalog = root->open_sibling()]() mutable {
     ManifestWriter writer(catalog, stream, state_);
-    repeat_step("advance the manifests", stream.part_number == 1 ? 100ms : 500ms,
-                [&] { return writer.run_step(); });
+    tasks_.repeat_step("advance the manifests", stream.part_number == 1 ? 100ms : 500ms,
+                       [&] { return writer.run_step(); });
   });
+  tasks_.start_thread(
+      [this, client = RoleClient(admin, 1s), catalog = root->open_sibling()]() mutable {
+        bool is_fenced = false;
+        tasks_.repeat_step("test for a promotion", 1s, [&]() -> Result<bool> {
+          client.get_admin().poll_connections();
+          const Status status =
+              is_fenced ? Status() : fence_after_promotion(catalog, client, is_fenced);
+          return status.is_ok() ? Result(false) : status;
+        });
+      });
   if (stream.part_number == 1) {
-    threads_.emplace_back([this, pool = CatalogPool(*root, options_.job_count)]() mutable {
-      repeat_step("prune the archive", std::clamp<Duration>(options_.retention / 10, 1s, 10min),
-                  [&]() -> Result<bool> {
-                    const Result<std::uint64_t> count = prune_archive(pool, options_.retention);
-                    return count.is_ok() ? Result(false) : count.get_status();
-                  });
+    tasks_.start_thread([this, pool = CatalogPool(*root, options_.job_count)]() mutable {
+      tasks_.repeat_step(
+          "prune the archive", std::clamp<Duration>(options_.retention / 10, 1s, 10min),
+          [&]() -> Result<bool> {
+            const Result<std::uint64_t> count = prune_archive(pool, options_.retention);
+            return count.is_ok() ? Result(false) : count.get_status();
+          });
     });
   }
   spdlog::info("archiving part {} of {}", options_.part.number, options_.part.count);
   return {};
-}
-
-void Archiver::repeat_step(std::string_view name, Duration idle_interval,
-                           const std::function<Result<bool>()>& run_step) {
-  const std::stop_token stop_token = stop_source_.get_token();
-  std::condition_variable_any stop_signal;
-  for (Duration retry_delay{}; !stop_token.stop_requested();) {
-    const Result<bool> has_more = run_step();
-    const Status& error = has_more.get_status();
-    std::unique_lock lock(mutex_);
-    if (error.code == ErrorCode::Unauthorized || error.code == ErrorCode::InvalidArgument) {
-      if (stop_source_.request_stop()) {
-        status_ = make_error(error.code, "cannot {}: {}", name, error.message);
-      }
-      return;
-    }
-    retry_delay = error.is_ok() ? Duration() : std::clamp<Duration>(2 * retry_delay, 250ms, 4s);
-    if (!error.is_ok() && !stop_token.stop_requested()) {
-      ++state_.error_count;
-      spdlog::warn("cannot {}, and will try again: {}", name, error.message);
-    }
-    stop_signal.wait_for(lock, stop_token, std::max(idle_interval, retry_delay),
-                         [&] { return has_more.is_ok() && *has_more; });
-  }
-}
-
-Status Archiver::get_status() const {
-  const std::scoped_lock lock(mutex_);
-  return status_;
 }
 
 void Archiver::add_metrics(MetricList& list) const {
@@ -146,7 +143,7 @@ void Archiver::add_metrics(MetricList& list) const {
   list.add_counter("archive_gaps_total", "Ranges of entries that no replica retained any more.",
                    state_.gap_count.load());
   list.add_counter("archive_errors_total", "Failed steps, which are repeated.",
-                   state_.error_count.load());
+                   tasks_.get_error_count());
 }
 
 }  // namespace tandemkv

@@ -34,7 +34,6 @@ class ArchiverState {
   std::atomic<std::uint64_t> segment_bytes = 0;
   std::atomic<std::uint64_t> base_bytes = 0;
   std::atomic<std::uint64_t> gap_count = 0;
-  std::atomic<std::uint64_t> error_count = 0;
   std::atomic<std::uint64_t> shards_without_base = 0;
   std::atomic<std::int64_t> oldest_base_time_ms = read_unix_time_ms();
 

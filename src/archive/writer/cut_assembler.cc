@@ -7,7 +7,8 @@ namespace tandemkv {
 void CutAssembler::add_segment(SegmentId segment, const SegmentIndex& index) {
   for (const SegmentChunk& chunk : index.chunks) {
     for (const ArchivedCut& cut : chunk.cuts) {
-      entries_[cut.detail.hashes.first].push_back({chunk.shard, cut, segment, chunk.base});
+      entries_[cut.detail.hashes.first].push_back(
+          {chunk.shard, cut, segment, chunk.base, chunk.gapless_index});
     }
   }
 }

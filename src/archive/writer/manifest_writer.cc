@@ -7,6 +7,19 @@
 #include "archive/catalog/manifest_search.h"
 
 namespace tandemkv {
+namespace {
+
+// Splits only divide ranges, and a child continues the indexes of its parent.
+bool has_gap(const ManifestIndex& earlier, const ManifestIndex& later) {
+  return !earlier.shards.empty() && std::ranges::any_of(later.shards, [&](const auto& item) {
+    const auto source = std::ranges::lower_bound(
+        earlier.shards, item.cut.detail.hashes.first, {},
+        [](const ManifestIndex::Shard& candidate) { return candidate.cut.detail.hashes.last; });
+    return item.gapless_index > source->cut.index + 1;
+  });
+}
+
+}  // namespace
 
 ManifestWriter::ManifestWriter(ArchiveCatalog& catalog, SegmentStream stream, ArchiverState& state)
     : catalog_(catalog),
@@ -90,6 +103,8 @@ Result<bool> ManifestWriter::run_step() {
     manifest->strong_only_fields = strong_only_fields_;
     manifest->partitioning = partitioning_;
     const std::uint64_t last_number = manifests_.get_last().number;
+    const ManifestIndex& previous = manifests_.get_last().index;
+    manifest->gap_count = previous.gap_count + (has_gap(previous, *manifest) ? 1 : 0);
     status = check_manifest(*manifest);
     // The reads above can have taken so long that the next number has been created and pruned.
     status = status.is_ok() ? read_new_manifests() : status;

@@ -5,16 +5,6 @@
 #include "archive/format/logged_entries.h"
 
 namespace tandemkv {
-namespace {
-
-ShardId find_founder(const ShardTable& table, ShardId shard) {
-  while (shard > table.get_metadata_shard()) {
-    shard = table.get_parent(shard);
-  }
-  return shard;
-}
-
-}  // namespace
 
 void SegmentBuilder::continue_segment(SegmentId segment, const SegmentIndex& index) {
   for (SegmentChunk chunk : index.chunks) {
@@ -34,7 +24,7 @@ void SegmentBuilder::continue_segment(SegmentId segment, const SegmentIndex& ind
 std::vector<ShardId> SegmentBuilder::list_missing_shards(const ShardTable& table) const {
   std::vector<ShardId> shards = table.list_data_shards();
   std::erase_if(shards, [&](ShardId shard) {
-    if (shards_.contains(shard) || !id_.stream.has_founder(find_founder(table, shard))) {
+    if (shards_.contains(shard) || !id_.stream.has_founder(table.get_founder(shard))) {
       return true;
     }
     if (shard < metadata_shard_) {
@@ -49,7 +39,7 @@ std::vector<ShardId> SegmentBuilder::list_missing_shards(const ShardTable& table
 
 void SegmentBuilder::add_shard(const ShardTable& table, ShardId shard, LogIndex next_index) {
   shards_[shard].chunk = {.shard = shard,
-                          .founder = find_founder(table, shard),
+                          .founder = table.get_founder(shard),
                           .first_index = next_index,
                           .next_index = next_index,
                           .gapless_index = next_index};

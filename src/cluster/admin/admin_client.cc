@@ -124,8 +124,8 @@ AdminClient::Replies AdminClient::send_calls(const std::vector<AdminCall>& calls
     if (addresses_.contains(call.node)) {
       const ConnectionId connection = get_connection(call.node);
       pending_calls_[++last_tag_] = {connection, &results.back()};
-      transport_.send_message(connection,
-                              AdminRequest{last_tag_, call.command, call.arguments.dump()});
+      transport_.send_message(
+          connection, AdminRequest{last_tag_, call.command, call.arguments.dump(), call.payload});
     }
   }
   loop_.wake_up();

@@ -27,6 +27,7 @@ struct AdminCall {
   NodeId node = NodeId::None;
   std::string command;
   nlohmann::json arguments = nlohmann::json::object();
+  std::string payload;  // As in AdminRequest.
 };
 
 // Sends an operator's commands to many nodes in parallel, and blocks for the replies. It keeps its

@@ -190,6 +190,31 @@ void read_history(Node& node, bool reads_entries, const Json& arguments,
   }
 }
 
+void set_role(Node& node, const Json& arguments, const AdminResponder& responder) {
+  const ShardId shard = arguments.at("shard");
+  RoleChange change;
+  const bool has_change = arguments.contains("payload");
+  if (has_change && !decode_fields(arguments["payload"].get_ref<const std::string&>(), change)) {
+    responder.send_error({ErrorCode::InvalidArgument, "payload is not an encoded RoleChange"});
+  } else if (!node.get_shard_table().has_data_shard(shard)) {
+    responder.send_error(make_error(ErrorCode::Unavailable, "knows no data shard {}", shard));
+  } else if (find_leader(node, arguments, responder) != nullptr) {
+    if (has_change && change.detail.role != change.expected_state.detail.role) {
+      spdlog::info("operator command \"set_role\" by {}: shard={} role={}",
+                   node.get_transport().describe_remote(responder.get_connection()), shard,
+                   get_role_name(change.detail.role));
+    }
+    node.find_replica(shard)->get_leader()->get_role_changes().change_role(
+        has_change ? &change : nullptr, [responder](const Result<RoleState>& state) {
+          if (state.is_ok()) {
+            responder.send_bytes(encode_to_string(*state));
+          } else {
+            responder.send_error(state.get_status());
+          }
+        });
+  }
+}
+
 bool needs_cluster(std::string_view command) {
   return command != "get_identity" && command != "create_cluster" && command != "process";
 }
@@ -204,6 +229,7 @@ AdminService::AdminService(Node& node)
   add_purge_commands(node, handlers_);
   add_command("read_changes", std::bind_front(read_history, std::ref(node), false));
   add_command("read_log", std::bind_front(read_history, std::ref(node), true));
+  add_command("set_role", std::bind_front(set_role, std::ref(node)));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
   add_command("get_identity", [&node](const Json& arguments, const AdminResponder& responder) {
     Json reply = node.get_identity().make_report();
@@ -310,7 +336,11 @@ void AdminService::handle_request(ConnectionId connection, const AdminRequest& r
     return;
   }
   try {
-    handler->second(Json::parse(request.arguments), responder);
+    Json arguments = Json::parse(request.arguments);
+    if (!request.payload.empty()) {
+      arguments["payload"] = request.payload;
+    }
+    handler->second(arguments, responder);
   } catch (const Json::exception& error) {
     responder.send_error(make_error(ErrorCode::InvalidArgument, "invalid arguments for {}: {}",
                                     request.command, error.what()));

@@ -25,7 +25,9 @@ inline bool is_logged_command(std::string_view command) {
                                 "plan_cut",           "get_command_count", "sync_map",
                                 "get_throttle_fence", "prepare_purge",     "continue_purge",
                                 "poll_map",           "sample_hashes"};
-  return !is_status_command(command) && !absl::c_linear_search(names, command);
+  // A standby gets set_role many times per second, which logs only a change of the role itself.
+  return !is_status_command(command) && command != "set_role" &&
+         !absl::c_linear_search(names, command);
 }
 
 }  // namespace tandemkv

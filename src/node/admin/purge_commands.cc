@@ -34,8 +34,10 @@ void prepare_purge(Node& node, const nlohmann::json& arguments, const AdminRespo
     }
     if (const ShardLeader* leader = replica->get_leader()) {
       const ExpiryScanner::Round& round = leader->get_expiry_scanner().get_finished_round();
-      if (round.stored_index >= index && round.start_time_ms >= time_ms &&
-          round.last_index <= raft.get_commit_index() &&
+      // A standby gets the removals from its primary (CB12).
+      if ((leader->get_latest().get_role().role == ShardRole::Standby ||
+           (round.stored_index >= index && round.start_time_ms >= time_ms &&
+            round.last_index <= raft.get_commit_index())) &&
           !state.get_committed().has_values_through(index)) {
         cleared_indexes[replica->get_shard()] = raft.get_commit_index();
       }

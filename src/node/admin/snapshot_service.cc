@@ -204,6 +204,13 @@ void SnapshotService::plan_cut(const Request& request) {
     request.responder.send_error(status);
     return;
   }
+  if (std::ranges::any_of(get_serving_leaders(), [](const Replica* replica) {
+        return replica->get_leader()->get_latest().get_role().role == ShardRole::Standby;
+      })) {
+    request.responder.send_error({ErrorCode::InvalidArgument,
+                                  "a standby has no consistent state; read its archive instead"});
+    return;
+  }
   bool is_confirmed = true;
   for (const Replica* replica : get_serving_leaders()) {
     if (replica->get_shard() != node_.get_config().get_metadata_shard()) {

@@ -407,6 +407,8 @@ bool Replay::must_execute(const ClientRequest& request) const {
     COVER_BRANCH("F2_record_fenced");
   } else if (latest.get_split().has_moved_key(operations_)) {
     COVER_BRANCH("F2_record_moved");  // The same holds for a split (SP4).
+  } else if (latest.get_role().role != ShardRole::Primary) {
+    COVER_BRANCH("F2_record_of_other_role");  // And for the end of the primary role (CB12).
   } else if (!raft_.get_log().has_position(request.dependency)) {
     COVER_BRANCH("F2_dependency_lost");
   } else if (request.participants.empty() &&

@@ -41,6 +41,12 @@ Executor::Executor(const ShardEnvironment& environment, const RaftState& raft, R
   state.get_cells().set_versions(&versions_);
 }
 
+// The node's table follows only committed splits.
+HashRange Executor::get_latest_hashes() const {
+  const HashRange range = environment_.shards.get_range(raft_.get_shard());
+  return {range.first, std::min(range.last, latest_.get_split().range.last)};
+}
+
 void Executor::add_pending_entry(const Entry& entry, std::string_view stored_entry,
                                  LogIndex index) {
   if (entry.kind == EntryKind::Prepare && entry.outcome == ErrorCode::Ok) {

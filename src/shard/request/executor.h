@@ -41,6 +41,11 @@ class Executor {
   ~Executor() { state_.get_cells().set_versions(nullptr); }
 
   [[nodiscard]] const ControlState& get_latest() const { return latest_; }
+  [[nodiscard]] HashRange get_latest_hashes() const;
+  // CB12: true if the shard may serve clients, and change deadlines.
+  [[nodiscard]] bool is_primary() const {
+    return latest_.get_role().role == ShardRole::Primary && !has_pending_role();
+  }
   // The records that this leader must not use, from the append of their entry on (D4).
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const {
     return integrity_.get_hash_mismatch(latest_);
@@ -135,6 +140,10 @@ class Executor {
                                                                ReadPoint point) const {
     const Cell* const cell = record.find_deadline();
     return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
+  }
+  // If a failover lost a pending promotion, F2 would skip the writes that completed after it.
+  [[nodiscard]] bool has_pending_role() const {
+    return latest_.get_role_index() > raft_.get_commit_index();
   }
   void add_pending_entry(const Entry& entry, std::string_view stored_entry, LogIndex index);
   std::string_view encode_detail(const auto& detail);

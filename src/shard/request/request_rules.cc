@@ -139,6 +139,21 @@ void RequestRules::run_timers() {
   }
 }
 
+// CB12. An archiver still reads the log of a fenced shard, for which it confirms the leader (Y6).
+bool RequestRules::refuse_for_role(Attempt& attempt) {
+  if (executor_.is_primary()) [[likely]] {
+    return false;
+  }
+  if (attempt.request.kind == RequestKind::StrongRead && attempt.operations.size() == 1 &&
+      attempt.operations.front().kind == OperationKind::Get &&
+      attempt.operations.front().key.starts_with(history_probe_prefix)) {
+    return false;
+  }
+  COVER_BRANCH("CB12_request_refused");
+  gate_.refuse_request(attempt.get_address(), RefusalReason::NotPrimary);
+  return true;
+}
+
 bool RequestRules::refuse_moved_keys(Attempt& attempt) {
   if (!latest_.get_split().has_moved_key(attempt.operations)) [[likely]] {
     return false;
@@ -160,6 +175,9 @@ void RequestRules::answer_moved(Attempt& attempt) {
 
 // K2. A key scan continues as the read of its candidates, under the rules of any other read.
 bool RequestRules::open_read(Attempt& attempt) {
+  if (refuse_for_role(attempt)) {
+    return false;
+  }
   const KeyHash last_hash = latest_.get_split().range.last;
   if (attempt.waiter != nullptr && attempt.waiter->key_page) [[unlikely]] {
     // SP9: the child may have changed the stored cells that the page has read.
@@ -326,6 +344,9 @@ void RequestRules::run_write(Attempt& attempt) {
     return;
   }
   if (refuse_moved_keys(attempt)) {
+    return;
+  }
+  if (refuse_for_role(attempt)) {
     return;
   }
   if (first_held_hash_ && request.kind == RequestKind::Prepare &&

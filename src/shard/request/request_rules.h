@@ -42,6 +42,7 @@ class RequestRules {
   void cancel_stale_record(const RequestId& id);
 
  private:
+  bool refuse_for_role(Attempt& attempt);
   // Returns true if it has answered or queued the attempt.
   bool refuse_moved_keys(Attempt& attempt);
   void answer_moved(Attempt& attempt);

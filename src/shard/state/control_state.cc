@@ -129,6 +129,11 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       has_extensions_ = true;
       break;
     }
+    case EntryKind::SetRole:
+      role_ = decode_trusted<RoleDetail>(entry.detail);
+      role_index_ = index;
+      has_extensions_ = true;
+      break;
     case EntryKind::ExpireRecord:
     case EntryKind::AssignDeadlines:
     case EntryKind::Marker:
@@ -152,6 +157,8 @@ ControlState ControlState::make_child_state(const SplitDetail& detail) const {
   child.entry_epoch_ = entry_epoch_;
   child.past_mismatches_ = past_mismatches_;
   child.split_ = {detail.child_range, 0, detail.split_hashes, split_.index};
+  child.role_ = role_;
+  child.role_index_ = role_index_;
   child.has_extensions_ = true;
   return child;
 }
@@ -307,16 +314,16 @@ ControlCapture ControlState::begin_capture(LogIndex last_index) const {
   }
   encode_extensions(buffer);
   // Replicas of cluster version 3 must decode the state, and compute the same hash.
-  const bool has_split = !split_.split_hashes.empty();
-  const bool encodes_damage = past_mismatches_.is_set() || !unreplayed_.is_empty() || has_split;
+  const bool encodes_split = !split_.split_hashes.empty() || role_index_ != 0;
+  const bool encodes_damage = past_mismatches_.is_set() || !unreplayed_.is_empty() || encodes_split;
   if (fence_index_ != 0 || encodes_damage) {
     encode_fields(buffer, fence_index_);
   }
   if (encodes_damage) {
     encode_fields(buffer, hash_mismatch_, unreplayed_.get_requests(), past_mismatches_);
   }
-  if (has_split) {
-    encode_fields(buffer, split_);
+  if (encodes_split) {
+    encode_fields(buffer, split_, role_, role_index_);
   }
   return capture;
 }
@@ -390,7 +397,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
   std::vector<UnreplayedRequest> unreplayed_requests;
   decoder.visit_added(unreplayed_requests);
   decoder.visit_added(state.past_mismatches_);
-  decoder.visit_added(state.split_);
+  decoder.visit_added(state.split_, state.role_, state.role_index_);
   for (UnreplayedRequest& request : unreplayed_requests) {
     state.unreplayed_.add_request(std::move(request));
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/keys.h"
+#include "common/shard_role.h"
 #include "common/types.h"
 #include "data/footprint_table.h"
 #include "shard/integrity/hash_mismatch.h"
@@ -143,6 +144,10 @@ class ControlState {
   [[nodiscard]] const HashMismatch& get_past_mismatches() const { return past_mismatches_; }
   [[nodiscard]] const UnreplayedRequests& get_unreplayed() const { return unreplayed_; }
 
+  [[nodiscard]] const RoleDetail& get_role() const { return role_; }
+  // Of the last SetRole entry, or 0.
+  [[nodiscard]] LogIndex get_role_index() const { return role_index_; }
+
   [[nodiscard]] const SplitState& get_split() const { return split_; }
   // Returns the first state of the child, right after the entry with detail.
   [[nodiscard]] ControlState make_child_state(const SplitDetail& detail) const;
@@ -183,6 +188,8 @@ class ControlState {
   HashMismatch past_mismatches_;
   UnreplayedRequests unreplayed_;
   SplitState split_;
+  RoleDetail role_;
+  LogIndex role_index_ = 0;
   bool has_extensions_ = false;  // Part of the encoding, whose hash the replicas compare.
 };
 

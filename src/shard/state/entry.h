@@ -40,6 +40,7 @@ enum class EntryKind : std::uint8_t {
   AssignDeadlines = 26,    // Empty (X8). Needs cluster version 4.
   Split = 27,              // SplitDetail (SP3).
   Cut = 28,                // CutDetail (CB3). Needs cluster version 4.
+  SetRole = 29,            // RoleDetail (CB12). Needs cluster version 4.
 };
 
 // X4: an earlier entry has begun the record's removal.
@@ -112,10 +113,11 @@ struct CutDetail {
   std::int64_t time_ms = 0;  // An upper bound of the cluster time, or an estimate if imprecise.
   bool is_time_precise = false;
   LogIndex oldest_open_index = 0;  // Of any lock or kept result, or else of the entry.
+  bool is_fenced = false;          // CB14: no later entry has a new request's write.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.first_epoch, self.last_epoch, self.hashes, self.time_ms, self.is_time_precise,
-          self.oldest_open_index);
+          self.oldest_open_index, self.is_fenced);
   }
 };
 

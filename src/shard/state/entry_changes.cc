@@ -13,6 +13,10 @@ void EntryChangeReader::visit_changes(const Entry& entry, KeyFilter is_selected,
   if (is_expiry && entry.detail == continued_removal_detail) {
     return;
   }
+  // A standby's entry can have any part of a write's effects.
+  if (entry.kind == EntryKind::SetRole) {
+    return;
+  }
   effects_.clear();
   bool is_record_selected = false;
   visit_effects(entry.effects, [&](const Effect& effect, bool is_new_record) {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <memory>
+
+#include "cluster/admin/admin_client.h"
+#include "cluster/cluster_map.h"
+#include "common/shard_role.h"
+
+namespace tandemkv {
+
+// Sends "set_role" to the leaders of shards. Not thread-safe.
+class RoleClient {
+ public:
+  explicit RoleClient(const AdminClient& admin, Duration timeout = std::chrono::seconds(15))
+      : admin_(admin.open_sibling()), timeout_(timeout) {}
+
+  [[nodiscard]] AdminClient& get_admin() const { return *admin_; }
+  // Takes the newest map of any node.
+  Result<ShardTable> fetch_shard_table();
+  // Returns Conflict if the shard's hashes are not those of table, which a split has outdated.
+  Result<RoleState> read_role(const ShardTable& table, ShardId shard);
+  // Replaces state if the shard still has it, and otherwise returns Conflict.
+  // Precondition: no other change has the cursor of detail.
+  Status change_role(ShardId shard, RoleState& state, RoleDetail detail,
+                     std::string_view effects = {});
+
+ private:
+  Status refresh_map();
+  // Tries the replicas in turn. A repeated change has no second effect.
+  Result<RoleState> call_leader(ShardId shard, std::string payload);
+
+  std::unique_ptr<AdminClient> admin_;
+  Duration timeout_;
+  ClusterMap map_;
+  std::map<ShardId, std::size_t> leader_indexes_;  // In the placement, modulo its size.
+};
+
+// CB14: gives every shard the role, as far as it has a leader. The result names one that has not.
+Status set_cluster_role(RoleClient& client, ShardRole role);
+
+}  // namespace tandemkv

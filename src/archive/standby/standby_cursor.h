@@ -1,0 +1,66 @@
+#pragma once
+
+// What a standby stores in RoleDetail::cursor of each of its shards.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/hash_range.h"
+#include "common/types.h"
+#include "runtime/random_seed.h"
+#include "wire/codec.h"
+
+namespace tandemkv {
+
+// A shard passes them in this order.
+enum class StandbyStage : std::uint8_t {
+  None,
+  Claimed,    // It refuses clients, and may not be empty.
+  Loading,    // It has some cells of the cut.
+  Following,  // It has the cells of the cut, and possibly some effects from after it.
+  Promoting,  // The same, and no applier writes to it any more.
+  Final,      // It has exactly the records of the cut, with the effects of its committed locks.
+  Promoted,
+};
+
+struct StandbyCursor {
+  // The entry of the cut in one of the archive's shards.
+  struct Source {
+    HashRange hashes;
+    LogIndex index = 0;
+
+    static void visit_fields(auto& self, auto& visit) { visit(self.hashes, self.index); }
+  };
+
+  std::uint64_t nonce = 0;
+  StandbyStage stage = StandbyStage::None;
+  ClusterId source_cluster_id = ClusterId::None;
+  // These describe the cut, from Loading on, so that its manifest may be pruned once it is loaded.
+  std::uint64_t manifest_number = 0;
+  std::uint64_t gap_count = 0;
+  std::int64_t time_ms = 0;
+  std::vector<Source> sources;  // They cover the shard's hashes.
+  // In the shard with the first hash, once a promotion has chosen the manifest of its cut.
+  std::uint64_t final_number = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.nonce, self.stage, self.source_cluster_id, self.manifest_number, self.gap_count,
+          self.time_ms, self.sources, self.final_number);
+  }
+};
+
+// Gives cursor a new nonce, so a change that expects an earlier state has no effect.
+inline std::string encode_new_cursor(StandbyCursor& cursor) {
+  cursor.nonce = make_random_seed();
+  return encode_to_string(cursor);
+}
+
+// Returns nothing if a later release has written it.
+inline std::optional<StandbyCursor> decode_standby_cursor(std::string_view bytes) {
+  StandbyCursor cursor;
+  return bytes.empty() || decode_fields(bytes, cursor) ? std::optional(cursor) : std::nullopt;
+}
+
+}  // namespace tandemkv

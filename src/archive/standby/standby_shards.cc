@@ -1,0 +1,134 @@
+#include "archive/standby/standby_shards.h"
+
+#include "common/cluster_id.h"
+
+namespace tandemkv {
+
+Status StandbyShard::add_effect(RoleClient& client, const Effect& effect) {
+  // A node applies one entry's effects in slices, but appends them at once.
+  constexpr std::size_t batch_bytes = std::size_t{256} << 10;
+  const std::scoped_lock lock(mutex);
+  if (!effects.is_empty() && effects.get_size() + effect.value.size() > batch_bytes) {
+    if (Status status = send_effects(client, cursor); !status.is_ok()) {
+      return status;
+    }
+  }
+  const bool is_new_record = effect.key != last_key;
+  encode_fields(effects, Effect{is_new_record ? effect.key : "", effect.cell_name, effect.value});
+  if (is_new_record) {
+    last_key = effect.key;
+  }
+  return {};
+}
+
+Status StandbyShard::store_cursor(RoleClient& client, StandbyCursor next_cursor) {
+  const std::scoped_lock lock(mutex);
+  return send_effects(client, std::move(next_cursor));
+}
+
+// After a failure the effects stay, so no later batch can pass them.
+Status StandbyShard::send_effects(RoleClient& client, StandbyCursor next_cursor) {
+  const ShardRole role =
+      next_cursor.stage == StandbyStage::Promoted ? ShardRole::Primary : ShardRole::Standby;
+  Status status =
+      client.change_role(id, state, {role, encode_new_cursor(next_cursor)}, effects.get_view());
+  if (status.is_ok()) {
+    cursor = std::move(next_cursor);
+    effects.clear_contents();
+    last_key.clear();
+  }
+  return status;
+}
+
+StandbyShards::StandbyShards(const AdminClient& admin, CatalogPool& pool) : pool_(pool) {
+  while (clients_.size() < pool.get_job_count()) {
+    clients_.emplace_back(admin);
+  }
+}
+
+Status StandbyShards::read_shards(BackupPart part) {
+  shards_.clear();
+  const Result<ShardTable> table = get_client().fetch_shard_table();
+  if (!table.is_ok()) {
+    return table.get_status();
+  }
+  if (const std::uint32_t founding_count = to_integer(table->get_metadata_shard());
+      part.count > founding_count) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--part has COUNT={}, but the cluster was created with shard_count={}",
+                      part.count, founding_count);
+  }
+  for (const ShardId id : table->list_data_shards()) {
+    if (part.has_shard(table->get_founder(id))) {
+      shards_.emplace_back().id = id;
+    }
+  }
+  const ClusterId source_cluster_id = pool_.get_catalog().get_identity().cluster_id;
+  return process_shards(select_stages(), [&](std::size_t job_index, StandbyShard& shard) {
+    const Result<RoleState> state = get_client(job_index).read_role(*table, shard.id);
+    if (!state.is_ok()) {
+      return state.get_status();
+    }
+    const std::optional<StandbyCursor> cursor = decode_standby_cursor(state->detail.cursor);
+    if (!cursor) {
+      return make_error(ErrorCode::InvalidArgument, "a later release has written to shard {}",
+                        shard.id);
+    }
+    if (cursor->stage != StandbyStage::None && cursor->source_cluster_id != source_cluster_id) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the cluster has followed cluster {}, but the archive is of cluster {}",
+                        format_cluster_id(cursor->source_cluster_id),
+                        format_cluster_id(source_cluster_id));
+    }
+    shard.state = *state;
+    shard.hashes = state->hashes;
+    shard.cursor = *cursor;
+    return Status();
+  });
+}
+
+StandbyShards::Selection StandbyShards::select_stages(StandbyStage first_stage,
+                                                      StandbyStage last_stage) {
+  Selection selection;
+  for (StandbyShard& shard : shards_) {
+    if (shard.cursor.stage >= first_stage && shard.cursor.stage <= last_stage) {
+      selection.push_back(&shard);
+    }
+  }
+  return selection;
+}
+
+Status StandbyShards::process_shards(const Selection& shards, const ShardAction& action) {
+  return pool_.process_items(shards.size(), [&](std::size_t job_index, std::size_t index) {
+    return action(job_index, *shards[index]);
+  });
+}
+
+Status StandbyShards::set_stage(const Selection& shards, StandbyStage stage) {
+  return process_shards(shards, [&](std::size_t job_index, StandbyShard& shard) {
+    StandbyCursor cursor = shard.cursor;
+    cursor.stage = stage;
+    cursor.source_cluster_id = pool_.get_catalog(job_index).get_identity().cluster_id;
+    return shard.store_cursor(get_client(job_index), std::move(cursor));
+  });
+}
+
+Status StandbyShards::read_states(
+    const std::vector<ShardId>& shards,
+    const std::function<Status(ClusterReader&, ShardId, const TransactionsReply&)>& handle_shard) {
+  if (shards.empty()) {
+    return {};
+  }
+  const std::unique_ptr<AdminClient> admin = get_client().get_admin().open_sibling();
+  std::vector<std::unique_ptr<AdminClient>> job_clients;
+  job_clients.push_back(admin->open_sibling());
+  ClusterReader reader(*admin, std::move(job_clients));
+  const Result<std::map<ShardId, TransactionsReply>> transactions = reader.open_markers(shards);
+  Status status = transactions.get_status();
+  for (std::size_t index = 0; index < shards.size() && status.is_ok(); ++index) {
+    status = handle_shard(reader, shards[index], transactions->at(shards[index]));
+  }
+  return status;
+}
+
+}  // namespace tandemkv

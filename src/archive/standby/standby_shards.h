@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "archive/catalog/catalog_pool.h"
+#include "archive/standby/role_client.h"
+#include "archive/standby/standby_cursor.h"
+#include "backup/backup_format.h"
+#include "backup/cluster_reader.h"
+#include "data/effects.h"
+
+namespace tandemkv {
+
+// One shard of a standby, as this process has last read or written it.
+struct StandbyShard {
+  // These two are thread-safe. The first sends a batch once that is full.
+  Status add_effect(RoleClient& client, const Effect& effect);
+  // Sends the remaining effects together with next_cursor, whose stage decides the role.
+  Status store_cursor(RoleClient& client, StandbyCursor next_cursor);
+
+  ShardId id{};
+  RoleState state;
+  StandbyCursor cursor;  // That of state.
+  HashRange hashes;      // That of state, which threads can read without the mutex.
+
+  std::mutex mutex;
+  ByteBuffer effects;
+  std::string last_key;  // Of effects.
+
+ private:
+  Status send_effects(RoleClient& client, StandbyCursor next_cursor);
+};
+
+// The shards of one part of a standby, with a thread for each catalog of a pool.
+class StandbyShards {
+ public:
+  using Selection = std::vector<StandbyShard*>;
+  using ShardAction = std::function<Status(std::size_t job_index, StandbyShard&)>;
+
+  StandbyShards(const AdminClient& admin, CatalogPool& pool);
+
+  [[nodiscard]] CatalogPool& get_pool() const { return pool_; }
+  [[nodiscard]] RoleClient& get_client(std::size_t job_index = 0) { return clients_.at(job_index); }
+  // Replaces all shards by the present ones. Fails if one has followed another cluster.
+  Status read_shards(BackupPart part = {});
+  // In ascending order of their ids.
+  Selection select_stages(StandbyStage first_stage = StandbyStage::None,
+                          StandbyStage last_stage = StandbyStage::Promoted);
+  Status process_shards(const Selection& shards, const ShardAction& action);
+  // Keeps the rest of each cursor.
+  Status set_stage(const Selection& shards, StandbyStage stage);
+
+  // Passes a reader that holds the present states of shards, and their transactions. It causes a
+  // checkpoint on every node.
+  Status read_states(
+      const std::vector<ShardId>& shards,
+      const std::function<Status(ClusterReader&, ShardId, const TransactionsReply&)>& handle_shard);
+
+ private:
+  CatalogPool& pool_;
+  std::vector<RoleClient> clients_;
+  std::deque<StandbyShard> shards_;
+};
+
+}  // namespace tandemkv

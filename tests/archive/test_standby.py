@@ -1,0 +1,204 @@
+"""A second cluster follows an archive, and is promoted."""
+
+import contextlib
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+import tandemkv
+from tandemkv import Request
+
+from archive_support import Archive, run_minio, wait_for_condition
+from archive_times import parse_cut_times, parse_cuts
+from cluster_fixtures import run_cluster
+from sample_records import export_cluster, write_all_types
+from trade_ledger import TradeLedger
+
+
+@pytest.fixture
+def primary(request):
+    with run_cluster("--nodes=3", "--shards=4", *getattr(request, "param", [])) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def standby():
+    with run_cluster("--nodes=3", "--shards=3") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def archive(request, primary, tmp_path):
+    with contextlib.ExitStack() as stack:
+        location = ()
+        if getattr(request, "param", "file") == "s3":
+            location = ("s3://bucket/game", stack.enter_context(run_minio(tmp_path / "minio")))
+        yield stack.enter_context(Archive(primary, tmp_path, *location))
+
+
+@contextlib.contextmanager
+def open_session(cluster):
+    with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
+        yield client.open_session()
+
+
+def wait_for_standby(standby, cut):
+    def has_reached_cut():
+        status = standby.run_client_command("standby", "status")
+        return status.startswith("3 shards: standby, following") and \
+            parse_cuts(status)[0][1] >= int(cut.removeprefix("cut:"))
+
+    wait_for_condition(has_reached_cut)
+
+
+def promote_standby(archive, standby, *options):
+    """Returns the cut."""
+    output = archive.run_command("standby", "promote", archive.url, "--config", standby.config_path,
+                                 *options).stdout
+    return f"cut:{parse_cuts(output)[0][1]}"
+
+
+def export_ledger(cluster):
+    return "".join(cluster.run_client_command("export", "--prefix", prefix)
+                   for prefix in ("ledger:", "idempotency:v2:"))
+
+
+@pytest.mark.parametrize("archive", ["file", "s3"], indirect=True)
+def test_planned_switchover_keeps_every_acknowledged_write(primary, standby, archive):
+    ledger = TradeLedger(primary.config_path)
+    with open_session(primary) as session, ledger.run_sessions():
+        write_all_types(session, 0)
+        primary.run_client_command("config", "set", 'strong_only_fields=["gems"]')
+        archive.start_archiver()
+        appliers = [archive.start_applier(standby, f"--part={number}/2") for number in (1, 2, 2)]
+        write_all_types(session, 1)
+        wait_for_standby(standby, archive.wait_for_new_cut())
+        for command in (["get", "round", "seed"], ["set", "round", "seed", "9"]):
+            assert "not_primary" in archive.get_error(*command, "--config", standby.config_path)
+        assert "no consistent state" in archive.get_error("export", "--config", standby.config_path)
+        standby.restart_node(2)
+        write_all_types(session, 2)
+        promote_standby(archive, standby, "--planned")
+    assert [applier.wait(30) for applier in appliers] == [0] * 3
+    assert "not_primary" in archive.get_error("get", "key", "name", "--config", primary.config_path)
+    assert primary.run_client_command("standby", "status") == "4 shards: fenced\n"
+    assert export_cluster(standby) == export_cluster(primary)
+    assert "gems" in standby.run_client_command("config", "get")
+    trade_count = ledger.check_export(export_ledger(standby), time.time() + 60, time.time())
+
+    # A repeat of a trade gets its outcome, and one that the fence has refused runs once.
+    with open_session(standby) as session:
+        for name in [*list(ledger.trades)[-40:], *list(ledger.trades)[:40]]:
+            start_time, end_time, was_applied = ledger.trades[name]
+            is_applied = ledger.execute_until_decided(session, ledger.requests[name])
+            assert was_applied in (None, is_applied)
+            ledger.trades[name] = (start_time, end_time, is_applied)
+        write_all_types(session, 3)
+    assert ledger.check_export(export_ledger(standby), time.time() + 60, time.time()) >= trade_count
+    standby.run_client_command("shard", "compare")
+    assert archive.start_applier(standby).wait(30) == 0
+    assert standby.run_client_command("get", "round", "seed") == "3\n"
+
+
+def test_interrupted_and_concurrent_promotions_apply_each_lock_once(primary, standby, archive):
+    """Without pauses, nearly every cut has the locks of trades, and their pending fees."""
+    archiver = archive.start_archiver()
+    archive.start_applier(standby)
+    ledger = TradeLedger(primary.config_path, trader_count=12, pause_seconds=0)
+    with ledger.run_sessions():
+        wait_for_standby(standby, archive.wait_for_new_cut())
+        archive.wait_for_new_cut()
+        archiver.kill()
+    command = ["standby", "promote", archive.url, "--config", standby.config_path]
+    for delay_seconds in (0.03, 0.05, 0.07, 0.1, 0.15):
+        process = archive.start_process(*command)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(delay_seconds)
+        process.kill()
+    processes = [archive.start_process(*command) for _ in range(2)]
+    cut = promote_standby(archive, standby)
+    assert [process.wait(60) for process in processes] == [0, 0]
+    assert export_cluster(standby) == archive.export_records(cut)
+    export = archive.run_command("export", "--archive", archive.url, "--at", cut)
+    ledger.check_export(export_ledger(standby), *parse_cut_times(export.stderr))
+
+    # The primary has kept serving, since no archiver ran. Its later writes can be listed.
+    primary.run_client_command("set", "late", "field", "1")
+    archive.start_archiver()
+    wait_for_condition(
+        lambda: primary.run_client_command("standby", "status") == "4 shards: fenced\n")
+    assert len(archive.export_records(archive.wait_for_new_cut(), "--prefix", "late")) == 1
+    archive.kill_archivers()
+    assert primary.run_client_command("standby", "unfence") == "4 shards: primary\n"
+    assert primary.run_client_command("get", "late", "field") == "1\n"
+
+
+def test_a_drill_leaves_the_primary_and_only_one_standby_takes_over(primary, standby, archive):
+    primary.run_client_command("set", "player", "name", "Ada")
+    archive.start_archiver()
+    archive.start_applier(standby)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    with run_cluster("--nodes=1", "--shards=3") as first, \
+            run_cluster("--nodes=1", "--shards=3") as second:
+        for cluster in (first, second):
+            archive.start_applier(cluster)
+        promote_standby(archive, standby, "--drill")
+        primary.run_client_command("set", "player", "name", "Eve")
+        cut = archive.wait_for_new_cut()
+        assert standby.run_client_command("get", "player", "name") == "Ada\n"
+        assert primary.run_client_command("standby", "status") == "4 shards: primary\n"
+        for cluster in (first, second):
+            wait_for_standby(cluster, cut)
+        promote_standby(archive, first)
+        assert "already taken over" in archive.get_error(
+            "standby", "promote", archive.url, "--config", second.config_path)
+        assert "only a promotion" in archive.get_error(
+            "standby", "unfence", "--config", second.config_path)
+
+
+def test_stops_no_cluster_that_has_data(primary, standby, archive):
+    standby.run_client_command("set", "player", "name", "Ada")
+    archive.start_archiver()
+    archive.wait_for_new_cut()
+    follow = ["standby", "follow", archive.url, "--config"]
+    for part in ("1/2", "2/2"):
+        assert 'has key "player"' in archive.get_error(*follow, standby.config_path, "--part", part)
+    assert "that of the archive" in archive.get_error(*follow, primary.config_path)
+    assert "has no cut" in archive.get_error(
+        "standby", "promote", archive.url, "--config", standby.config_path)
+    assert standby.run_client_command("standby", "status") == "3 shards: primary\n"
+    assert primary.run_client_command("standby", "status") == "4 shards: primary\n"
+
+
+@pytest.mark.parametrize("primary", [[
+    "--set=settings.history_bytes=0", "--set=settings.checkpoint_wal_bytes=2MiB",
+    "--set=settings.retained_log_bytes=1MiB"]], indirect=True)
+def test_follows_through_an_erasure_and_stops_before_a_gap(primary, standby, archive):
+    def set_name(name, repeat_count=1):
+        with open_session(primary) as session:
+            for _ in range(repeat_count):
+                session.execute_request(Request().set_field("player", "name", name))
+
+    archiver, applier = archive.start_archiver(), archive.start_applier(standby)
+    archive.wait_for_new_cut()
+    archive.run_command("archive", "renew", archive.url)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    standby.run_client_command("purge")
+    applier.send_signal(signal.SIGSTOP)
+    set_name("before")
+    archive.wait_for_new_cut()
+    archive.run_command("archive", "prune", archive.url, "--retention=0s")
+    archiver.kill()
+    set_name("x" * 500_000, 100)
+    set_name("after")
+    archive.start_archiver()
+    archive.wait_for_new_cut()
+    applier.send_signal(signal.SIGCONT)
+    wait_for_condition(lambda: "a gap of the archive follows" in archive.log_path.read_text())
+    assert "would lose writes" in archive.get_error(
+        "standby", "promote", archive.url, "--config", standby.config_path, "--planned")
+    assert primary.run_client_command("get", "player", "name") == "after\n"
+    promote_standby(archive, standby)
+    assert [json.loads(line)["fields"] for line in export_cluster(standby)] == [{"name": "before"}]
