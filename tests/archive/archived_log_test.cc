@@ -112,7 +112,8 @@ class ArchivedLogTest : public testing::Test {
     builder_ = SegmentBuilder(stream, table_.get_metadata_shard(), id.sequence + 1);
     builder_.continue_segment(id, index);
     // A new one each time, as after a kill.
-    ManifestWriter writer(catalog_, stream, state_);
+    CatalogPool pool(catalog_, 1);
+    ManifestWriter writer(pool, stream, state_);
     for (bool has_more = true; has_more;) {
       has_more = *writer.run_step();
     }

@@ -21,9 +21,26 @@ class SequenceFollower {
 
   [[nodiscard]] const NumberedIndex<Index>& get_last() const { return last_; }
 
+  // True if the next number can only be absent because it is the next.
+  [[nodiscard]] bool is_recent() const { return std::chrono::steady_clock::now() <= expiry_time_; }
+
+  // Creates the object after the last one that it has seen. If that exists, it reads the new ones.
+  // Precondition: is_recent().
+  Status create_next_object(Index index) {
+    const auto start_time = std::chrono::steady_clock::now();
+    const Result<bool> is_created =
+        catalog_.create_object(make_numbered_name(directory_, last_.number + 1), index);
+    if (!is_created.is_ok() || !*is_created) {
+      return is_created.is_ok() ? read_new_objects() : is_created.get_status();
+    }
+    last_ = {last_.number + 1, std::move(index)};
+    expiry_time_ = start_time + max_observation_age;
+    return {};
+  }
+
   Status read_new_objects() {
     const auto start_time = std::chrono::steady_clock::now();
-    if (start_time > expiry_time_) {
+    if (!is_recent()) {
       Result<NumberedIndex<Index>> last = catalog_.read_last_index<Index>(directory_);
       if (!last.is_ok()) {
         return last.get_status();

@@ -86,12 +86,14 @@ Result<BlockRange> BlockLocation::read_blocks(ObjectStore& store, std::uint64_t 
 
 Result<std::optional<EncodedIndex>> read_encoded_index(ObjectStore& store, const std::string& name,
                                                        ClusterId cluster_id) {
+  // That has most indexes, and so saves a round trip to a distant store.
+  constexpr std::size_t start_bytes = std::size_t{32} << 10;
   const Result<std::optional<std::string>> start =
-      store.read_object(name, ObjectRange{0, object_header_bytes});
+      store.read_object(name, ObjectRange{0, start_bytes, /*may_exceed_object=*/true});
   if (!start.is_ok() || !*start) {
     return start.is_ok() ? Result(std::optional<EncodedIndex>()) : start.get_status();
   }
-  if (!(*start)->starts_with(archive_magic)) {
+  if ((*start)->size() < object_header_bytes || !(*start)->starts_with(archive_magic)) {
     return make_damage_error(name, "it does not start as archive format 1 does");
   }
   IndexHeader header;
@@ -100,7 +102,9 @@ Result<std::optional<EncodedIndex>> read_encoded_index(ObjectStore& store, const
     return make_damage_error(name, "the size of its index is out of range");
   }
   Result<std::string> index =
-      read_existing_range(store, name, {object_header_bytes, header.byte_count});
+      header.byte_count <= (*start)->size() - object_header_bytes
+          ? (*start)->substr(object_header_bytes, header.byte_count)
+          : read_existing_range(store, name, {object_header_bytes, header.byte_count});
   if (!index.is_ok()) {
     return index.get_status();
   }

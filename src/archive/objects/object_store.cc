@@ -52,7 +52,8 @@ Result<std::optional<std::string>> ObjectStore::read_object(std::string_view nam
                       range->offset, range->byte_count, max_object_bytes);
   }
   Result<std::optional<std::string>> result = execute_read(name, range);
-  if (range && result.is_ok() && *result && (*result)->size() != range->byte_count) {
+  if (range && !range->may_exceed_object && result.is_ok() && *result &&
+      (*result)->size() != range->byte_count) {
     return make_error(ErrorCode::IoError, "object {} has {} bytes instead of {} at offset={}", name,
                       (*result)->size(), range->byte_count, range->offset);
   }

@@ -25,6 +25,7 @@ inline constexpr std::string_view probe_name_prefix = "probe-";
 struct ObjectRange {
   std::uint64_t offset = 0;
   std::uint64_t byte_count = 0;
+  bool may_exceed_object = false;  // The read then returns fewer bytes.
 };
 
 // The last components of names, each list in ascending order.

@@ -90,11 +90,12 @@ Status Archiver::start_threads(AdminClient& admin) {
       return archiver.run_step(tasks_.get_stop_token());
     });
   });
-  tasks_.start_thread([this, stream, catalog = root->open_sibling()]() mutable {
-    ManifestWriter writer(catalog, stream, state_);
-    tasks_.repeat_step("advance the manifests", stream.part_number == 1 ? 100ms : 500ms,
-                       [&] { return writer.run_step(); });
-  });
+  tasks_.start_thread(
+      [this, stream, pool = CatalogPool(*root, std::min(options_.part.count, 32U))]() mutable {
+        ManifestWriter writer(pool, stream, state_);
+        tasks_.repeat_step("advance the manifests", stream.part_number == 1 ? 100ms : 500ms,
+                           [&] { return writer.run_step(); });
+      });
   tasks_.start_thread(
       [this, client = RoleClient(admin, 1s), catalog = root->open_sibling()]() mutable {
         bool is_fenced = false;

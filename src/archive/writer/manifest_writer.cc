@@ -21,24 +21,22 @@ bool has_gap(const ManifestIndex& earlier, const ManifestIndex& later) {
 
 }  // namespace
 
-ManifestWriter::ManifestWriter(ArchiveCatalog& catalog, SegmentStream stream, ArchiverState& state)
-    : catalog_(catalog),
+ManifestWriter::ManifestWriter(CatalogPool& pool, SegmentStream stream, ArchiverState& state)
+    : pool_(pool),
       partitioning_(stream.partitioning),
       state_(state),
-      manifests_(catalog, manifest_directory) {
+      manifests_(pool.get_catalog(), manifest_directory) {
   for (std::uint32_t number = 1; stream.part_number == 1 && number <= partitioning_.part_count;
        ++number) {
     cursors_.push_back({{{partitioning_, number}, 1}});
   }
 }
 
-Status ManifestWriter::read_new_manifests() {
-  if (Status status = manifests_.read_new_objects(); !status.is_ok()) {
-    return status;
-  }
+Status ManifestWriter::adopt_last_manifest(const Status& status) {
+  read_time_ = SteadyClock::now() + std::chrono::milliseconds(cursors_.empty() ? 0 : 2000);
   const auto& [number, manifest] = manifests_.get_last();
   if (number == 0) {
-    return {};
+    return status;
   }
   if (manifest.partitioning != partitioning_) {
     return make_error(ErrorCode::InvalidArgument,
@@ -59,63 +57,83 @@ Status ManifestWriter::read_new_manifests() {
     }
     cursor.next_segment = std::max(cursor.next_segment, first_segment.value_or(SegmentId()));
   }
-  return {};
+  return status;
 }
 
-Result<bool> ManifestWriter::read_next_segment(StreamCursor& cursor) {
-  SegmentId& id = cursor.next_segment;
+Result<std::optional<SegmentIndex>> ManifestWriter::read_next_segment(ArchiveCatalog& catalog,
+                                                                      StreamCursor& cursor) {
+  const SegmentId id = cursor.next_segment;
   std::uint64_t last_sequence = 0;
   if (SteadyClock::now() > cursor.check_time + max_observation_age) {
-    const Result<std::uint64_t> last = catalog_.find_last_number(make_stream_directory(id.stream));
+    const Result<std::uint64_t> last = catalog.find_last_number(make_stream_directory(id.stream));
     if (!last.is_ok()) {
       return last.get_status();
     }
     last_sequence = *last;
     cursor.check_time = SteadyClock::now();
   }
-  const auto segment = catalog_.find_object<SegmentIndex>(make_segment_name(id));
+  auto segment = catalog.find_object<SegmentIndex>(make_segment_name(id));
   if (!segment.is_ok()) {
     return segment.get_status();
   }
-  if (!*segment) {
-    return id.sequence <= last_sequence ? make_absence_error(make_segment_name(id)) : Result(false);
+  if (!*segment && id.sequence <= last_sequence) {
+    return make_absence_error(make_segment_name(id));
   }
-  assembler_.add_segment(id, (*segment)->index);
-  strong_only_fields_ = (*segment)->index.strong_only_fields;
-  ++id.sequence;
-  cursor.check_time = SteadyClock::now();
-  return true;
+  return *segment ? std::optional(std::move((*segment)->index)) : std::nullopt;
 }
 
-Result<bool> ManifestWriter::run_step() {
-  Status status = read_new_manifests();
-  bool has_found_segment = false;
-  for (std::size_t index = 0; index < cursors_.size() && status.is_ok(); ++index) {
-    const Result<bool> is_found = read_next_segment(cursors_[index]);
-    status = is_found.get_status();
-    has_found_segment |= is_found.is_ok() && *is_found;
+Result<bool> ManifestWriter::read_next_segments() {
+  std::vector<Result<std::optional<SegmentIndex>>> segments(cursors_.size(), Status());
+  const Status status =
+      pool_.process_items(cursors_.size(), [&](std::size_t job, std::size_t index) {
+        segments[index] = read_next_segment(pool_.get_catalog(job), cursors_[index]);
+        return segments[index].get_status();
+      });
+  if (!status.is_ok()) {
+    return status;
   }
-  while (status.is_ok()) {
-    std::optional<ManifestIndex> manifest = assembler_.find_complete_cut();
-    if (!manifest) {
-      return has_found_segment;
+  bool has_found_segment = false;
+  for (std::size_t index = 0; index < cursors_.size(); ++index) {
+    if (const std::optional<SegmentIndex>& segment = *segments[index]) {
+      StreamCursor& cursor = cursors_[index];
+      assembler_.add_segment(cursor.next_segment, *segment);
+      strong_only_fields_ = segment->strong_only_fields;
+      ++cursor.next_segment.sequence;
+      cursor.check_time = SteadyClock::now();
+      has_found_segment = true;
     }
+  }
+  return has_found_segment;
+}
+
+Status ManifestWriter::create_manifests() {
+  while (std::optional<ManifestIndex> manifest = assembler_.find_complete_cut()) {
+    const ManifestIndex& previous = manifests_.get_last().index;
     manifest->strong_only_fields = strong_only_fields_;
     manifest->partitioning = partitioning_;
-    const std::uint64_t last_number = manifests_.get_last().number;
-    const ManifestIndex& previous = manifests_.get_last().index;
     manifest->gap_count = previous.gap_count + (has_gap(previous, *manifest) ? 1 : 0);
-    status = check_manifest(*manifest);
-    // The reads above can have taken so long that the next number has been created and pruned.
-    status = status.is_ok() ? read_new_manifests() : status;
-    if (status.is_ok() && manifests_.get_last().number == last_number) {
-      status =
-          catalog_.create_object(make_numbered_name(manifest_directory, last_number + 1), *manifest)
-              .get_status();
-      status = status.is_ok() ? read_new_manifests() : status;
+    Status status = check_manifest(*manifest);
+    if (status.is_ok()) {
+      status = manifests_.is_recent() ? manifests_.create_next_object(std::move(*manifest))
+                                      : manifests_.read_new_objects();
+    }
+    if (status = adopt_last_manifest(status); !status.is_ok()) {
+      return status;
     }
   }
-  return status;
+  return {};
+}
+
+// Each call to the store can take a round trip to another region, so a cut needs only two.
+Result<bool> ManifestWriter::run_step() {
+  if (SteadyClock::now() >= read_time_) {
+    if (Status status = adopt_last_manifest(manifests_.read_new_objects()); !status.is_ok()) {
+      return status;
+    }
+  }
+  Result<bool> has_found_segment = read_next_segments();
+  const Status status = has_found_segment.is_ok() ? create_manifests() : Status();
+  return status.is_ok() ? has_found_segment : status;
 }
 
 Result<Partitioning> find_partitioning(ArchiveCatalog& catalog, std::uint32_t part_count) {

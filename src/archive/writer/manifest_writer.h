@@ -3,6 +3,7 @@
 #include <chrono>
 #include <vector>
 
+#include "archive/catalog/catalog_pool.h"
 #include "archive/catalog/sequence_follower.h"
 #include "archive/writer/archiver_state.h"
 #include "archive/writer/cut_assembler.h"
@@ -12,7 +13,8 @@ namespace tandemkv {
 // CB9: follows the manifests. In part 1, without which no cut could complete, it also creates them.
 class ManifestWriter {
  public:
-  ManifestWriter(ArchiveCatalog& catalog, SegmentStream stream, ArchiverState& state);
+  // The threads of pool read the parts' segments.
+  ManifestWriter(CatalogPool& pool, SegmentStream stream, ArchiverState& state);
 
   // Returns true if it has found a segment.
   Result<bool> run_step();
@@ -25,15 +27,22 @@ class ManifestWriter {
     SteadyClock::time_point check_time = SteadyClock::now();  // It was not missing then.
   };
 
-  Status read_new_manifests();
-  // Returns false if the segment does not exist yet.
-  Result<bool> read_next_segment(StreamCursor& cursor);
+  // Follows each call of manifests_, and returns its status unless the partitioning has ended. Even
+  // a call that fails can have read a manifest, whose cut must not be repeated.
+  Status adopt_last_manifest(const Status& status);
+  // Returns nothing if the segment does not exist yet.
+  static Result<std::optional<SegmentIndex>> read_next_segment(ArchiveCatalog& catalog,
+                                                               StreamCursor& cursor);
+  // Returns true if it has found any.
+  Result<bool> read_next_segments();
+  Status create_manifests();
 
-  ArchiveCatalog& catalog_;
+  CatalogPool& pool_;
   const Partitioning partitioning_;
   ArchiverState& state_;
   SequenceFollower<ManifestIndex> manifests_;
   std::vector<StreamCursor> cursors_;  // By part. Empty except in part 1.
+  SteadyClock::time_point read_time_;  // From then on, it looks for the manifests of others.
   CutAssembler assembler_;
   std::vector<std::string> strong_only_fields_;
 };
