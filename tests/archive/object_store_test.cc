@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <fstream>
+#include <latch>
 #include <thread>
 
 #include "archive/objects/store_opening.h"
@@ -140,6 +141,24 @@ TEST_P(ObjectStoreTest, StoresLargeObjectsButNoneAboveTheLimit) {
                 .get_status()
                 .code,
             ErrorCode::InvalidArgument);
+}
+
+TEST_P(ObjectStoreTest, DeletesTheObjectsOfOneDirectoryConcurrently) {
+  constexpr int thread_count = 4;
+  for (int round = 0; round < (is_s3() ? 3 : 300); ++round) {
+    for (int index = 0; index < thread_count; ++index) {
+      create_object(fmt::format("a/b/{}", index));
+    }
+    std::latch start(thread_count);
+    std::vector<std::jthread> threads(thread_count);
+    for (int index = 0; index < thread_count; ++index) {
+      threads[index] = std::jthread([&, index, store = open_store(url_)] {
+        start.arrive_and_wait();
+        EXPECT_EQ(store->delete_object(fmt::format("a/b/{}", index)).message, "");
+      });
+    }
+  }
+  EXPECT_THAT(list_directory("a/b").objects, IsEmpty());
 }
 
 // A server sends at most 1,000 names at a time.

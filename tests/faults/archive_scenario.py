@@ -94,6 +94,11 @@ def kill_leader(run: Run) -> None:
     run.cluster.start_nodes(leaders)
 
 
+def split_shard(run: Run) -> None:
+    run.cluster.wait_until_healthy()
+    run.cluster.get_output("shard", "split", "--to", str(len(run.cluster.get_shards()) + 1))
+
+
 def replace_node(run: Run) -> None:
     """Moves one replica of every shard."""
     cluster, old_id, new_id = run.cluster, run.random.choice(NODE_IDS), SPARE_NODE_IDS[0]
@@ -199,7 +204,7 @@ def run_archive_faults(run: Run) -> None:
         with open_ledger(run).run_sessions() as ledger:
             load, start_time = start_main_job(run), time.time()
             faults: list[Fault] = [kill_leader, archivers.kill_part]
-            inject_faults(run, [*faults, replace_node], faults,
+            inject_faults(run, [*faults, split_shard, replace_node], [*faults, split_shard],
                           lambda: load.get_remaining_seconds() < 0)
             end_time = time.time()
         run.finish_load()
@@ -220,7 +225,8 @@ def run_standby_failover(run: Run) -> None:
             load = start_main_job(run)
             wait_for_cut(run, url, 0)
             appliers = stack.enter_context(Parts(run, "standby", "follow", url, config))
-            faults: list[Fault] = [appliers.kill_part, kill_leader, archivers.kill_part]
+            faults: list[Fault] = [appliers.kill_part, kill_leader, split_shard,
+                                   archivers.kill_part]
             inject_faults(run, faults, faults, lambda: load.get_remaining_seconds() < 8)
             wait_for_cut(run, url, time.time())
             crash_time = time.time()

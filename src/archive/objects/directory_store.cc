@@ -124,8 +124,13 @@ Status DirectoryStore::execute_deletion(std::string_view name) {
          ::rmdir((root_ / directory).c_str()) == 0) {
     directory = directory.parent_path();
   }
-  // An erased object must not return after a power loss.
-  return sync_directory_entries(root_ / directory);
+  // An erased object must not return after a power loss. A concurrent deletion can end directory.
+  for (;; directory = directory.parent_path()) {
+    Status status = sync_directory_entries(root_ / directory);
+    if (status.is_ok() || directory.empty() || ::access((root_ / directory).c_str(), F_OK) == 0) {
+      return status;
+    }
+  }
 }
 
 }  // namespace tandemkv

@@ -18,7 +18,9 @@ using Additions = std::map<std::string, std::map<std::string, std::vector<std::s
 // Adds the sums of the amounts and the stored values to the shard's last batch. A full batch must
 // not be sent without the new stage, since a repeat would add the amounts again.
 Status append_sums(ClusterReader& reader, StandbyShard& shard, const Additions& additions) {
-  for (const auto& [key, cells] : additions) {
+  for (const auto& record : additions) {
+    const std::string& key = record.first;
+    const auto& cells = record.second;
     std::string record_prefix;
     append_record_prefix(record_prefix, "", key);
     std::map<std::string, std::string, std::less<>> values;

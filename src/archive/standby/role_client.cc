@@ -25,12 +25,7 @@ Status RoleClient::refresh_map() {
 
 Result<ShardTable> RoleClient::fetch_shard_table() {
   const Status status = refresh_map();
-  if (!status.is_ok()) {
-    return status;
-  }
-  ShardTable table(to_integer(map_.get_metadata_shard()));
-  table.add_splits(map_.split_hashes);
-  return table;
+  return status.is_ok() ? Result(map_.make_shard_table()) : status;
 }
 
 Result<RoleState> RoleClient::call_leader(ShardId shard, std::string payload) {

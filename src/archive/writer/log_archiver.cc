@@ -96,10 +96,7 @@ Status LogArchiver::continue_previous_partitioning() {
 }
 
 Status LogArchiver::add_missing_shards() {
-  ShardTable table(to_integer(map_.get_metadata_shard()));
-  for (const KeyHash first_hash : map_.split_hashes) {
-    table.add_split(first_hash);
-  }
+  const ShardTable table = map_.make_shard_table();
   const std::vector<ShardId> shards = builder_->list_missing_shards(table);
   if (shards.empty()) {
     return {};
