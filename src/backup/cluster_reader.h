@@ -24,7 +24,7 @@ class ClusterReader final : public RecordSource {
  public:
   // Each job needs one of job_clients.
   ClusterReader(AdminClient& admin, std::vector<std::unique_ptr<AdminClient>> job_clients)
-      : job_clients_(std::move(job_clients)), admin_(admin), snapshot_(admin) {}
+      : job_clients_(std::move(job_clients)), snapshot_(admin) {}
 
   // After a success, another thread uses admin until this object is destroyed.
   Status open_cut(const CutOptions& options, const ProgressHandler& report_progress);
@@ -48,7 +48,6 @@ class ClusterReader final : public RecordSource {
                                  std::string_view cursor);
 
   const std::vector<std::unique_ptr<AdminClient>> job_clients_;
-  AdminClient& admin_;
   ClusterSnapshot snapshot_;
   std::vector<ShardId> shards_;
   std::vector<std::pair<ShardId, std::string>> committed_effects_;  // Of the locks in the cut.

@@ -184,7 +184,6 @@ bool RaftLeader::admit_epoch(Epoch epoch) {
     propose_epoch(epoch);
     return false;
   }
-  raise_served_epoch(epoch);
   return true;
 }
 
