@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/keys.h"
 #include "store/store_keys.h"
 #include "tests/storage/store_support.h"
 
