@@ -161,6 +161,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [independent-check](testing/independent-check.md): Model-labelled checks of the promises under faults
 - [history-check-0.4](testing/history-check-0.4.md): A model-labelled check of release 0.4.0 and its rolling upgrade under faults
 - [history-check-fast-paths](testing/history-check-fast-paths.md): A model-labelled check of keys on the fast path, anchors, additions and datagram streams under faults
+- [history-check-splits](testing/history-check-splits.md): A model-labelled check of splits, stored failures, sliced captures and logged cuts under faults
 - [safety-review](testing/safety-review.md): A model-labelled review of damage, identity, old disks, time, resends, libraries, system calls and backups
 - [design-review](testing/design-review.md): A model-labelled review of the design
 - [transaction-review](testing/transaction-review.md): A model-labelled review of parallel commit, batching and the gateway's write rule
