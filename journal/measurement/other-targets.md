@@ -45,6 +45,10 @@ With batching clients, the causal limit ends a search at under half of the rate 
 The second series had the dense shape at 138,000/s for 10 s: 34.0 µs per operation with 0.53; 2.9, and with TLS 36.0 µs with 1.28; 5.1. So TLS costs 6% of CPU time, but doubles the p99.
 Handshakes still ran in the window, and intervals of 4 to 5 ms occurred after 3.0, 5.9 and 7.5 s. **Their cause was not found.**
 
+## TLS
+
+A third series follows.
+
 ## The wait of batching clients
 
 A client with many sessions waited for up to 250 µs. The second series changed one constant at a time. The figures are the causal p50, and the median of the causal p99 per 100 ms, in µs.

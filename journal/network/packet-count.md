@@ -52,7 +52,7 @@ Between the nodes, 150,000 operations/s take 16,000 packets/s: 8,400 with entrie
 ## With TLS
 
 One profile, disturbed by compilers, had about 2.5 µs per operation more. 1.6 were in libcrypto, and 0.25 a cache miss on the stream's keys, which are now prefetched; that was not timed again.
-Each second, `Credentials` also starts a thread that inherits the loop's core, and runs for about 0.3 ms. Whether that explains the longer p99 with TLS is not known.
+Each second, `Credentials` also started a thread that inherited the loop's core, and ran for about 0.3 ms. It [also caused page faults](../bugs/network/credential-poll-page-faults.md), and one thread now serves all polls.
 
 ## Not built
 

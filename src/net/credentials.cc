@@ -1,6 +1,7 @@
 #include "net/credentials.h"
 
 #include <fmt/chrono.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <ctime>
@@ -34,11 +35,18 @@ bool has_returned(const std::future<std::shared_ptr<const CredentialFiles>>& rea
 
 }  // namespace
 
+struct Credentials::ReadRequest {
+  std::promise<std::shared_ptr<const CredentialFiles>> files;
+  std::future<std::unique_ptr<ReadRequest>> next_request;
+};
+
 Credentials::Credentials(std::filesystem::path directory, WarningHandler warning_handler)
     : directory_(std::move(directory)),
       warning_handler_(std::move(warning_handler)),
       tickets_(std::make_shared<TicketStore>()),
       rejection_log_(warning_handler_) {}
+
+Credentials::~Credentials() { stop_reader(); }
 
 Result<std::shared_ptr<Credentials>> Credentials::open_directory(
     const std::filesystem::path& directory, WarningHandler warning_handler) {
@@ -56,22 +64,47 @@ Result<std::shared_ptr<Credentials>> Credentials::open_directory(
   return credentials;
 }
 
+// One thread serves all polls. mimalloc gives the memory segment of a thread that has ended to the
+// event loop, which then takes a page fault for each of its pages instead of using HeapReserve
+// (journal/bugs/network/credential-poll-page-faults.md).
+void Credentials::serve_reads(const std::filesystem::path& directory,
+                              std::unique_ptr<ReadRequest> request) {
+  ::pthread_setname_np(::pthread_self(), "tkv-credentials");
+  for (; request != nullptr; request = request->next_request.get()) {
+    request->files.set_value(
+        std::make_shared<const CredentialFiles>(CredentialFiles::read_directory(directory)));
+  }
+}
+
 void Credentials::start_read() {
-  std::packaged_task task([directory = directory_] {
-    return std::make_shared<const CredentialFiles>(CredentialFiles::read_directory(directory));
-  });
-  FileRead read = task.get_future();
-  try {
-    std::thread(std::move(task)).detach();
-    pending_read_ = std::move(read);
-  } catch (const std::system_error& error) {
-    reload_error_ = make_error(ErrorCode::IoError, "cannot start a thread: {}", error.what());
-    report_new_warning();
+  std::promise<std::unique_ptr<ReadRequest>> next_request;
+  auto request = std::make_unique<ReadRequest>(ReadRequest{{}, next_request.get_future()});
+  FileRead read = request->files.get_future();
+  if (next_request_) {
+    next_request_->set_value(std::move(request));
+  } else {
+    try {
+      std::thread(serve_reads, directory_, std::move(request)).detach();
+    } catch (const std::system_error& error) {
+      reload_error_ = make_error(ErrorCode::IoError, "cannot start a thread: {}", error.what());
+      report_new_warning();
+      return;
+    }
+  }
+  next_request_ = std::move(next_request);
+  pending_read_ = std::move(read);
+}
+
+void Credentials::stop_reader() {
+  if (next_request_) {
+    next_request_->set_value(nullptr);
+    next_request_.reset();
   }
 }
 
 void Credentials::restart_read() {
   hung_reads_.push_back(std::move(pending_read_));
+  stop_reader();
   start_read();
 }
 
@@ -125,7 +158,10 @@ Instant Credentials::poll_files(Instant now) {
 void Credentials::reload_files() {
   const std::lock_guard lock(mutex_);
   is_reload_requested_ = true;
-  pending_read_ = {};  // It may be of the previous files.
+  // It may be of the previous files, and may hang.
+  if (const FileRead read = std::move(pending_read_); read.valid() && !has_returned(read)) {
+    stop_reader();
+  }
   start_read();  // Unlike restart_read, it does not double the interval of the automatic reads.
   if (pending_read_.valid() && pending_read_.wait_for(settle_delay) == std::future_status::ready) {
     load_files(*pending_read_.get());

@@ -7,6 +7,7 @@
 #include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,7 @@ class Credentials {
  public:
   static Result<std::shared_ptr<Credentials>> open_directory(const std::filesystem::path& directory,
                                                              WarningHandler warning_handler);
+  ~Credentials();
 
   // Reloads and warns if that is due. Returns the latest time for the next call.
   Instant poll_files(Instant now);
@@ -53,12 +55,18 @@ class Credentials {
   void add_metrics(MetricList& list) const;
 
  private:
+  struct ReadRequest;
   using FileRead = std::future<std::shared_ptr<const CredentialFiles>>;
 
   Credentials(std::filesystem::path directory, WarningHandler warning_handler);
 
-  // Starts a thread that completes pending_read_, so that a hung file system blocks no event loop.
+  static void serve_reads(const std::filesystem::path& directory,
+                          std::unique_ptr<ReadRequest> request);
+  // Makes the reader thread complete pending_read_, so that a hung file system blocks no event
+  // loop. Starts that thread if there is none.
   void start_read();
+  // The thread ends once its read has returned. Does not wait for that.
+  void stop_reader();
   // Moves pending_read_ to hung_reads_ first.
   void restart_read();
   [[nodiscard]] bool is_read_overdue(Instant now) const;
@@ -78,6 +86,8 @@ class Credentials {
   // Reads that became overdue, and hang. The files may have been replaced, so each may never
   // return.
   std::vector<FileRead> hung_reads_;
+  // Set while there is a reader thread, which waits for its value. A null value ends the thread.
+  std::optional<std::promise<std::unique_ptr<ReadRequest>>> next_request_;
   Instant read_start_time_;
   Instant next_poll_time_;
   Status reload_error_;

@@ -2,7 +2,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
+#include <iterator>
+#include <set>
 #include <thread>
 
 #include "common/files.h"
@@ -233,6 +236,40 @@ TEST_F(CredentialReloadTest, ReloadReturnsIfItsOwnReadIsTheFirstToHang) {
     credentials->poll_files(pair.loop.get_time());
     return credentials->get_context() != first_context;
   }));
+}
+
+TEST_F(CredentialReloadTest, OneThreadServesAllReadsAndEndsWithTheCredentials) {
+  const auto list_threads = [] {
+    std::set<fs::path> paths;
+    for (const auto& entry : fs::directory_iterator("/proc/self/task")) {
+      if (std::string name;
+          std::ifstream(entry.path() / "comm") >> name && name == "tkv-credentials") {
+        paths.insert(entry.path());
+      }
+    }
+    return paths;
+  };
+  const std::set<fs::path> earlier_threads = list_threads();
+  std::shared_ptr<Credentials> credentials = load_role(Role::Operator).credentials;
+  std::set<fs::path> reader_threads;
+  Instant now;
+  for (const char* name : {"first", "second", "third"}) {
+    const auto previous_context = credentials->get_context();
+    ASSERT_EQ(issue_credential(old_root, Role::Operator, old_root / name).message, "");
+    install_certificate(old_root / name, old_root / "operator");
+    for (int count = 0; count < 2000 && credentials->get_context() == previous_context; ++count) {
+      credentials->poll_files(now += std::chrono::milliseconds(4));
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    ASSERT_NE(credentials->get_context(), previous_context);
+    std::ranges::set_difference(list_threads(), earlier_threads,
+                                std::inserter(reader_threads, reader_threads.end()));
+    ASSERT_EQ(reader_threads.size(), 1);
+  }
+
+  credentials.reset();
+
+  EXPECT_TRUE(run_until(pair.loop, [&] { return !fs::exists(*reader_threads.begin()); }));
 }
 
 TEST_F(CredentialReloadTest, RefusedReloadsDoNotDelayTheRetryOfAHungRead) {
