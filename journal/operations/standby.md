@@ -28,6 +28,7 @@ The cursor has each source shard's index at the cut, so that an erasure's prunin
 
 **Fencing.** The promotion creates the object `promotion`, and each archiver that sees it gives all shards the role fenced. `Cut` entries name that role. A cut whose entries all do has every acknowledged write:
 a write that ran precedes its shard's `SetRole` entry, and a transaction that completed has all of its votes before them, so the cut resolves it as committed.
+That holds only while the fence does, so the cut must [follow the command's start](../bugs/backup/promotion-loses-writes-or-stops-both-clusters.md).
 
 ## Options
 

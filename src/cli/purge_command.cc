@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "archive/standby/role_client.h"
 #include "cli/admin_support.h"
 #include "cluster/admin/cluster_status.h"
 #include "common/check.h"
@@ -38,6 +39,20 @@ Result<ClusterStatus> require_settled_cluster(AdminClient& admin) {
   if (status->cluster_version < 4 || !status->moves.empty() || !status->splits.empty()) {
     return Status{ErrorCode::Unavailable,
                   "an upgrade, a split or a move of replicas is unfinished"};
+  }
+  return status;
+}
+
+// CB12: a fenced shard expires no record, so clear_shards would never end.
+Status require_unfenced_shards(AdminClient& admin, const ShardTable& table) {
+  RoleClient client(admin);
+  Status status = client.fetch_shard_table().get_status();
+  for (const ShardId shard : table.list_data_shards()) {
+    const Result<RoleState> state = status.is_ok() ? client.read_role(table, shard) : status;
+    status =
+        state.is_ok() && state->detail.role == ShardRole::Fenced
+            ? make_error(ErrorCode::Unavailable, "shard {} is fenced, and expires no record", shard)
+            : state.get_status();
   }
   return status;
 }
@@ -166,6 +181,10 @@ Status run_purge(AdminClient& admin, const ConnectionOptions& /*connection*/) {
   Result<ClusterStatus> cluster = require_settled_cluster(admin);
   if (!cluster.is_ok()) {
     return cluster.get_status();
+  }
+  if (Status status = require_unfenced_shards(admin, cluster->map.make_shard_table());
+      !status.is_ok()) {
+    return status;
   }
   const std::size_t node_count = cluster->nodes.size();
   if (const Status status = ClusterPurge(admin, std::move(*cluster)).run_steps(); !status.is_ok()) {

@@ -158,6 +158,67 @@ def test_a_drill_leaves_the_primary_and_only_one_standby_takes_over(primary, sta
             "standby", "unfence", "--config", second.config_path)
 
 
+def start_switchover(archive, standby, expected_progress):
+    """Returns the process, once it has printed expected_progress or has exited."""
+    offset = len(archive.log_path.read_text())
+    process = archive.start_process("standby", "promote", archive.url, "--config",
+                                    standby.config_path, "--planned")
+    wait_for_condition(lambda: process.poll() is not None or
+                       expected_progress in archive.log_path.read_text()[offset:])
+    return process
+
+
+def test_a_switchover_takes_no_cut_of_an_earlier_fence(primary, standby, archive):
+    archiver, _ = archive.start_archiver(), archive.start_applier(standby)
+    primary.run_client_command("standby", "fence")
+    assert "is fenced" in archive.get_error("purge", "--config", primary.config_path)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    archiver.kill()
+    # The archiver will find more fenced cuts in the log, before the write.
+    for number in range(3):
+        primary.run_client_command("backup", primary.directory / f"backup-{number}")
+    primary.run_client_command("standby", "unfence")
+    primary.run_client_command("set", "late", "field", "1")
+    switchover = start_switchover(archive, standby, "waiting for a cut after")
+    assert switchover.poll() is None and not (archive.path / "promotion").exists()
+    archive.start_archiver()
+    assert switchover.wait(60) == 0
+    assert standby.run_client_command("get", "late", "field") == "1\n"
+    assert primary.run_client_command("standby", "status") == "4 shards: fenced\n"
+
+
+@pytest.mark.parametrize("first_options, refused_options, expected_error", [
+    (["--drill"], [[], ["--planned"]], "needs a new standby"),
+    ([], [["--planned"]], "may lack writes")])
+def test_a_repeated_promotion_claims_no_further_guarantee(
+        standby, archive, first_options, refused_options, expected_error):
+    archive.start_archiver()
+    archive.start_applier(standby)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    cut = promote_standby(archive, standby, *first_options)
+    for options in refused_options:
+        assert expected_error in archive.get_error(
+            "standby", "promote", archive.url, "--config", standby.config_path, *options)
+    assert promote_standby(archive, standby, *first_options) == cut
+
+
+def test_a_standby_that_is_behind_does_not_fence_the_primary(primary, standby, archive):
+    archive.start_archiver()
+    applier = archive.start_applier(standby)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    applier.kill()
+    switchover = start_switchover(archive, standby, "waiting for the standby to reach")
+    assert switchover.poll() is None
+    switchover.kill()
+    archive.run_command("archive", "renew", archive.url)
+    archive.run_command("archive", "prune", archive.url, "--retention=0s")
+    for options in (["--planned"], []):
+        assert "the standby cannot reach" in archive.get_error(
+            "standby", "promote", archive.url, "--config", standby.config_path, *options)
+    assert not (archive.path / "promotion").exists()
+    assert primary.run_client_command("standby", "status") == "4 shards: primary\n"
+
+
 def test_stops_no_cluster_that_has_data(primary, standby, archive):
     standby.run_client_command("set", "player", "name", "Ada")
     archive.start_archiver()

@@ -52,6 +52,39 @@ Status append_sums(ClusterReader& reader, StandbyShard& shard, const Additions& 
   return {};
 }
 
+// The entries between the cuts of some shards and a later one.
+struct PendingLogs {
+  struct Target {
+    StandbyShard* shard = nullptr;
+    HashRange source_hashes;  // An ancestor's entries have more.
+  };
+
+  StandbyShards::Selection shards;  // Those with an earlier cut.
+  std::vector<LogSpan> spans;
+  std::vector<Target> targets;  // Of each span.
+};
+
+PendingLogs list_pending_logs(const StandbyShards::Selection& shards, const Manifest& manifest) {
+  PendingLogs logs{shards};
+  std::erase_if(logs.shards, [&](const StandbyShard* shard) {
+    return shard->cursor.manifest_number >= manifest.number;
+  });
+  for (StandbyShard* shard : logs.shards) {
+    for (const ManifestIndex::Shard& item : manifest.index.shards) {
+      const HashRange hashes = item.cut.detail.hashes;
+      // Splits only divide ranges, so one earlier shard has all hashes of item.
+      for (const StandbyCursor::Source& source : shard->cursor.sources) {
+        if (hashes.has_common_hash(shard->hashes) && source.hashes.has_range(hashes) &&
+            source.index < item.cut.index) {
+          logs.spans.push_back({item.shard, item.segment, source.index + 1, item.cut.index});
+          logs.targets.push_back({shard, hashes});
+        }
+      }
+    }
+  }
+  return logs;
+}
+
 }  // namespace
 
 StandbyCursor move_cursor(StandbyCursor cursor, const Manifest& manifest, HashRange hashes) {
@@ -103,31 +136,9 @@ Status load_cells(StandbyShards& standby, const StandbyShards::Selection& shards
 
 Status apply_logs(StandbyShards& standby, const StandbyShards::Selection& shards,
                   const Manifest& manifest, const ProgressHandler& report_progress) {
-  struct Target {
-    StandbyShard* shard = nullptr;
-    HashRange source_hashes;  // An ancestor's entries have more.
-  };
-  StandbyShards::Selection earlier_shards = shards;
-  std::erase_if(earlier_shards, [&](const StandbyShard* shard) {
-    return shard->cursor.manifest_number >= manifest.number;
-  });
-  std::vector<LogSpan> spans;
-  std::vector<Target> targets;
-  for (StandbyShard* shard : earlier_shards) {
-    for (const ManifestIndex::Shard& item : manifest.index.shards) {
-      const HashRange hashes = item.cut.detail.hashes;
-      // Splits only divide ranges, so one earlier shard has all hashes of item.
-      for (const StandbyCursor::Source& source : shard->cursor.sources) {
-        if (hashes.has_common_hash(shard->hashes) && source.hashes.has_range(hashes) &&
-            source.index < item.cut.index) {
-          spans.push_back({item.shard, item.segment, source.index + 1, item.cut.index});
-          targets.push_back({shard, hashes});
-        }
-      }
-    }
-  }
+  const PendingLogs logs = list_pending_logs(shards, manifest);
   const auto add_effects = [&](const ReplayedEntry& replayed) {
-    const Target& target = targets[replayed.span_index];
+    const PendingLogs::Target& target = logs.targets[replayed.span_index];
     RoleClient& client = standby.get_client(replayed.job_index);
     Status status;
     bool is_selected = false;
@@ -143,14 +154,20 @@ Status apply_logs(StandbyShards& standby, const StandbyShards::Selection& shards
     });
     return status;
   };
-  if (Status status = replay_logs(standby.get_pool(), spans, add_effects, report_progress);
+  if (Status status = replay_logs(standby.get_pool(), logs.spans, add_effects, report_progress);
       !status.is_ok()) {
     return status;
   }
-  return standby.process_shards(earlier_shards, [&](std::size_t job_index, StandbyShard& shard) {
+  return standby.process_shards(logs.shards, [&](std::size_t job_index, StandbyShard& shard) {
     return shard.store_cursor(standby.get_client(job_index),
                               move_cursor(shard.cursor, manifest, shard.hashes));
   });
+}
+
+Status check_pending_logs(StandbyShards& standby, const StandbyShards::Selection& shards,
+                          const Manifest& manifest, const ProgressHandler& report_progress) {
+  return check_log_segments(standby.get_pool(), list_pending_logs(shards, manifest).spans,
+                            report_progress);
 }
 
 Status apply_committed_locks(StandbyShards& standby, const StandbyShards::Selection& shards,

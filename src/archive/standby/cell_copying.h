@@ -18,6 +18,10 @@ Status load_cells(StandbyShards& standby, const StandbyShards::Selection& shards
 Status apply_logs(StandbyShards& standby, const StandbyShards::Selection& shards,
                   const Manifest& manifest, const ProgressHandler& report_progress);
 
+// Fails if a segment that apply_logs would need is missing, as after a pruning.
+Status check_pending_logs(StandbyShards& standby, const StandbyShards::Selection& shards,
+                          const Manifest& manifest, const ProgressHandler& report_progress);
+
 // From the stage Promoting to Final. Precondition: the cursors have the cut of manifest.
 Status apply_committed_locks(StandbyShards& standby, const StandbyShards::Selection& shards,
                              const Manifest& manifest, const ProgressHandler& report_progress);

@@ -25,6 +25,13 @@ enum class StandbyStage : std::uint8_t {
   Promoted,
 };
 
+// Each has the guarantees of the earlier ones.
+enum class PromotionKind : std::uint8_t {
+  Drill,       // The primary continues.
+  Failover,    // At the last reachable cut. A primary that still runs is fenced meanwhile.
+  Switchover,  // At a cut that follows the fence, so it has every write of the primary.
+};
+
 struct StandbyCursor {
   // The entry of the cut in one of the archive's shards.
   struct Source {
@@ -44,10 +51,11 @@ struct StandbyCursor {
   std::vector<Source> sources;  // They cover the shard's hashes.
   // In the shard with the first hash, once a promotion has chosen the manifest of its cut.
   std::uint64_t final_number = 0;
+  PromotionKind final_kind = PromotionKind::Drill;  // Whose guarantees that cut has.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.stage, self.source_cluster_id, self.manifest_number, self.gap_count,
-          self.time_ms, self.sources, self.final_number);
+          self.time_ms, self.sources, self.final_number, self.final_kind);
   }
 };
 

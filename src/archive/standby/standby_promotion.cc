@@ -6,11 +6,14 @@
 #include "archive/catalog/manifest_search.h"
 #include "archive/catalog/sequence_follower.h"
 #include "archive/standby/cell_copying.h"
+#include "archive/writer/archiver_state.h"
 #include "backup/strong_only_fields.h"
 #include "common/cluster_id.h"
 
 namespace tandemkv {
 namespace {
+
+constexpr std::chrono::milliseconds promotion_poll_interval(100);
 
 // CB14. Only one standby can create the object.
 Status request_fence(StandbyShards& standby) {
@@ -41,21 +44,90 @@ Result<Manifest> find_final_manifest(StandbyShards& standby, PromotionKind kind)
   return manifest;
 }
 
-// The appliers still run meanwhile.
-Status prepare_promotion(StandbyShards& standby, PromotionKind kind,
-                         const ProgressHandler& report_progress) {
-  Status status = find_final_manifest(standby, kind).get_status();
-  status = status.is_ok() && kind != PromotionKind::Drill ? request_fence(standby) : status;
+// Returns the number of the last cut, once that satisfies is_accepted.
+Result<std::uint64_t> wait_for_cut(StandbyShards& standby,
+                                   const std::function<bool(const Manifest&)>& is_accepted) {
   SequenceFollower<ManifestIndex> manifests(standby.get_pool().get_catalog(), manifest_directory);
-  for (; status.is_ok() && kind == PromotionKind::Switchover;
-       std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-    if (status = manifests.read_new_objects();
-        status.is_ok() && manifests.get_last().index.is_fenced()) {
-      return {};
+  for (;; std::this_thread::sleep_for(promotion_poll_interval)) {
+    if (Status status = manifests.read_new_objects(); !status.is_ok()) {
+      return status;
     }
-    report_progress("waiting for the archivers to fence the primary, and for the next cut");
+    if (is_accepted(manifests.get_last())) {
+      return manifests.get_last().number;
+    }
+  }
+}
+
+// A fenced cut from before the call proves nothing, since the primary may have been unfenced. The
+// wait also keeps the primary serving while an archiver or an applier is down or behind.
+Status wait_until_current(StandbyShards& standby, std::uint64_t earlier_number,
+                          const ProgressHandler& report_progress) {
+  using enum StandbyStage;
+  const std::int64_t start_time_ms = read_unix_time_ms();
+  const Result<std::uint64_t> number = wait_for_cut(standby, [&](const Manifest& manifest) {
+    report_progress(
+        fmt::format("waiting for a cut after {}, which needs `archive run` for every part",
+                    format_archive_time(start_time_ms)));
+    return manifest.number > earlier_number &&
+           manifest.index.get_earliest_time_ms() > start_time_ms;
+  });
+  const auto is_behind = [&](const StandbyShard* shard) {
+    return shard->cursor.manifest_number < *number;
+  };
+  Status status = number.get_status();
+  // The appliers have exited if an earlier command has taken a shard from them.
+  while (status.is_ok() && standby.select_stages(Promoting).empty() &&
+         std::ranges::any_of(standby.select_stages(), is_behind)) {
+    report_progress(fmt::format(
+        "waiting for the standby to reach cut:{}, which needs `standby follow` for every part",
+        *number));
+    std::this_thread::sleep_for(promotion_poll_interval);
+    status = standby.read_shards();
+    status = status.is_ok() ? find_final_manifest(standby, PromotionKind::Switchover).get_status()
+                            : status;
   }
   return status;
+}
+
+// The appliers still run meanwhile. A standby that cannot finish must not fence the primary.
+Status prepare_promotion(StandbyShards& standby, PromotionKind kind,
+                         const ProgressHandler& report_progress) {
+  const Result<Manifest> manifest = find_final_manifest(standby, kind);
+  if (!manifest.is_ok()) {
+    return manifest.get_status();
+  }
+  Status status = check_pending_logs(standby, standby.select_stages(), *manifest, report_progress);
+  if (!status.is_ok()) {
+    return make_error(status.code, "the standby cannot reach {}: {}", describe_manifest(*manifest),
+                      status.message);
+  }
+  if (kind != PromotionKind::Switchover) {
+    return kind == PromotionKind::Failover ? request_fence(standby) : status;
+  }
+  status = wait_until_current(standby, manifest->number, report_progress);
+  status = status.is_ok() ? request_fence(standby) : status;
+  const auto is_fenced = [&](const Manifest& last) {
+    report_progress("waiting for the archivers to fence the primary, and for the next cut");
+    return last.index.is_fenced();
+  };
+  return status.is_ok() ? wait_for_cut(standby, is_fenced).get_status() : status;
+}
+
+// No command can add a guarantee to a cut that an earlier one has chosen.
+Status check_final_kind(const StandbyCursor& cursor, PromotionKind kind) {
+  if (cursor.final_number == 0 || kind <= cursor.final_kind) {
+    return {};
+  }
+  return cursor.final_kind == PromotionKind::Drill
+             ? make_error(ErrorCode::InvalidArgument,
+                          "a promotion with --drill has chosen cut:{}, and the cluster has not "
+                          "followed since; only --drill can finish it, and a takeover needs a new "
+                          "standby",
+                          cursor.final_number)
+             : make_error(ErrorCode::InvalidArgument,
+                          "the promotion has chosen cut:{}, which may lack writes of the primary; "
+                          "finish it without --planned",
+                          cursor.final_number);
 }
 
 // The choice follows the last write of any applier, so no shard has an effect from after that cut.
@@ -71,6 +143,7 @@ Result<Manifest> choose_final_manifest(StandbyShards& standby, PromotionKind kin
   }
   StandbyCursor cursor = first_shard.cursor;
   cursor.final_number = manifest->number;
+  cursor.final_kind = manifest->index.is_fenced() ? kind : std::min(kind, PromotionKind::Failover);
   const Status status = first_shard.store_cursor(standby.get_client(), std::move(cursor));
   return status.is_ok() ? manifest : status;
 }
@@ -88,24 +161,26 @@ Status attempt_promotion(StandbyShards& standby, PromotionKind kind, bool& is_pr
                       "part until it has",
                       shards.front()->id);
   }
+  const auto get_first_cursor = [&]() -> const StandbyCursor& {
+    return standby.select_stages().front()->cursor;
+  };
+  status = check_final_kind(get_first_cursor(), kind);
+  // An interrupted switchover may have been abandoned, also after the choice of its cut.
+  if (status.is_ok() && !is_prepared && standby.select_stages(Promoted).empty() &&
+      (get_first_cursor().final_number == 0 || kind == PromotionKind::Switchover)) {
+    status = prepare_promotion(standby, kind, report_progress);
+    is_prepared = status.is_ok();
+    status = status.is_ok() ? check_final_kind(get_first_cursor(), kind) : status;
+  }
   if (!standby.select_stages(Following, Promoting).empty()) {
-    if (!is_prepared && standby.select_stages().front()->cursor.final_number == 0) {
-      status = prepare_promotion(standby, kind, report_progress);
-      is_prepared = true;
-    }
     status = status.is_ok()
                  ? standby.set_stage(standby.select_stages(Following, Following), Promoting)
                  : status;
     const Result<Manifest> manifest =
         status.is_ok() ? choose_final_manifest(standby, kind) : status;
-    if (!manifest.is_ok()) {
-      return manifest.get_status();
-    }
-    if (kind == PromotionKind::Switchover && !manifest->index.is_fenced()) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "the promotion has chosen {}, at which the primary was not fenced; finish "
-                        "it without --planned",
-                        describe_manifest(*manifest));
+    status = manifest.is_ok() ? check_final_kind(get_first_cursor(), kind) : manifest.get_status();
+    if (!status.is_ok()) {
+      return status;
     }
     const StandbyShards::Selection shards = standby.select_stages(Promoting, Promoting);
     status = add_strong_only_fields(standby.get_client().get_admin(),

@@ -1,0 +1,27 @@
+# A promotion loses writes, or stops both clusters
+
+A [model-labelled run of the documented procedures](../../testing/operator-run-0.4.md) found these before release 0.4.0. The tests are in `tests/archive/test_standby.py`.
+
+| Trigger | Result | Cause |
+|---|---|---|
+| A switchover is abandoned as documented, with `standby unfence`. The primary takes writes, and `promote --planned` runs again | Exit status 0. The standby lacks those writes, and both clusters serve | Any last cut that named the role fenced was accepted, however old |
+| `promote` or `promote --planned` follows a finished `--drill`, or `--planned` follows a plain `promote` | Exit status 0, at the earlier cut. After a drill, the primary is never fenced | A repeat skipped the finished steps, and nothing recorded which kind of promotion had chosen the cut |
+| The applier is down while the archive is pruned, as in an erasure. Then `promote --planned` runs | The primary is fenced, and the command then fails at a missing segment. Neither cluster serves, and no other standby may take over | The fence preceded the first read of the log. With a standby that was only far behind, the outage lasted for its whole catch-up |
+
+## Fix
+
+- Every promotion first reads the indexes of the segments that the standby lacks, and fails before the fence if one is missing.
+- A switchover then waits for a cut from after its start, and for the appliers to reach it. Only then does it request the fence. That adds about two seconds, in which the primary serves.
+- The cursor stores the kind of the promotion beside its cut. A repeat may ask for the same or a weaker kind.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Accept any manifest with a higher number than at the start | An archiver that catches up publishes old fenced cuts under new numbers. The number is required too, since it needs no clock |
+| Test the time only after the fence | With a clock that is ahead, the command would wait while neither cluster serves |
+| Let the command catch the standby up itself before the fence | It and the appliers would invalidate each other's cursors, and both would start their steps again |
+| Refuse a standby whose cut is before the first manifest | Its segments can still exist, and a disaster is no time for a needless refusal |
+
+Two limits remain. If the command's clock is behind by more than the time since an `unfence`, and the archivers are as far behind, an old fenced cut passes.
+And a switchover that was abandoned after the choice of its cut finishes at that cut if the old archive's archivers run again, which the manual forbids.
