@@ -143,6 +143,16 @@ def test_continues_after_the_directory_was_unavailable(cluster, archive, tmp_pat
     assert "gap" not in archive.log_path.read_text()
 
 
+def test_refuses_more_parts_than_founding_shards(cluster, archive):
+    cluster.run_client_command("shard", "split", "--to=3")
+    archiver = archive.start_archiver()
+    archive.wait_for_new_cut()
+    assert "shard_count=2" in archive.get_error("archive", "repartition", archive.url, "3")
+    archive.wait_for_new_cut()
+    assert archiver.poll() is None
+    archive.run_command("archive", "repartition", archive.url, "2")
+
+
 def test_refuses_another_cluster_and_an_earlier_copy(cluster, archive, tmp_path):
     def replace_data(source_directory, target_directory):
         cluster.signal_nodes(signal.SIGKILL)

@@ -156,6 +156,17 @@ Status change_partitioning(ArchiveCatalog& catalog, std::uint32_t part_count) {
     if (!last.is_ok()) {
       return last.get_status();
     }
+    // The metadata shard has the first id after the founding shards.
+    std::uint32_t founding_count = 0;
+    while (std::ranges::count(last->index.shards, ShardId{founding_count},
+                              &ManifestIndex::Shard::shard) > 0) {
+      ++founding_count;
+    }
+    if (part_count > founding_count) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "COUNT={}, but the cluster was created with shard_count={}", part_count,
+                        founding_count);
+    }
     last->index.partitioning = {last->index.partitioning.generation + 1, part_count};
     const Result<bool> is_created = catalog.create_object(
         make_numbered_name(manifest_directory, last->number + 1), last->index);
