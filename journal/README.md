@@ -169,4 +169,5 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [sorted-runs-review](testing/sorted-runs-review.md): A model-labelled review of the sorted runs, paced checkpoints and the leader's data path
 - [availability-review](testing/availability-review.md): A model-labelled review of fitness, admission, the runtime and their tests, with a count of the mechanisms
 - [network-review](testing/network-review.md): A model-labelled review of TLS, tickets and datagram streams
+- [operator-run-0.4](testing/operator-run-0.4.md): A model-labelled run of the procedures for splits, the archive and the standby, with faults
 - [new-user-run](testing/new-user-run.md): A model-labelled run through the manual
