@@ -84,6 +84,23 @@ Objects are immutable. `src/archive/format/archive_format.h` has the fields, in 
 Numbers after the shard or part are hexadecimal with a fixed width, and GROUP is the number divided by 4,096. So the newest object takes two listings, and each later one a read.
 Sequences have no gaps, which makes a missing object certain. An index is at the start, so a manifest's writer and `--key` read ranges without knowing the size.
 
+## Measurements
+
+[archive.md](../../docs/archive.md#measured) has the figures of `36c605e0` on a quiet machine.
+
+| Target | Result |
+|---|---|
+| A recovery point of at most 5 s | 2.3 s at worst, and 3.1 s with 80 ms to the bucket |
+| At most 10% of the nodes' CPU time | 3.3, 3.1 and 5.0% |
+| At most 20% on the players' p99 | Causal -4, +28 and -3%; strong -5, +22 and +5%. The second pair misses it, and its cause is not known |
+| Four processes are three times as fast | In one run on 20 nodes: 3.1 times for the log, and 2.9 for its restore (3.5 without the writes). Only 2.0 for bases, and for their restore. Those took 2 to 3 s, of which the fixed waits were not measured apart |
+
+| Attempt, on a shared machine | Result |
+|---|---|
+| The guess that `read_log` must serve the tail from memory | Not needed for 10%, so it is not built |
+| Four archivers for a backlog of 399 MB on **five** nodes | 12.0 s, against 6.0 s for one. Each query scans a node's whole WAL within a quarter of its time, and the nodes' CPU time rose from 4.9 to 15.8 s. Parts by leader, or one scan for several queries, would avoid that; neither is built |
+| A manifest in eight round trips, and two more for each part | With 80 ms to the bucket, the recovery point reached 4.7 and 5.8 s at 60,000 operations/s. An index now comes with its header, the parts are read in parallel, and a writer does not read its own manifest. That leaves two. The gain was not timed alone: the later figure is of the quiet machine |
+
 ## Limits
 
 - A logged cut's window is normally the clock skew, and up to about 1.5 s after an election. It is wider where the served epoch needs several heartbeats to cross the cluster.
