@@ -60,6 +60,7 @@ def move_apart(cluster: harness.LocalCluster, rest_seconds: int) -> None:
         {shard["shard"]: shard["voters"] for shard in cluster.get_shard_statuses()}))
     start_time = time.monotonic()
     previous_sizes = None
+    time.sleep(rest_seconds)  # A removed replica is erased some seconds after its move.
     while (sizes := list_store_gigabytes(cluster)) != previous_sizes:
         print(f"store GB by node {time.monotonic() - start_time:.0f} s after the moves:", sizes,
               flush=True)

@@ -31,7 +31,8 @@ The stores had 7.68, 7.38 and 8.12 GB before, and 7.71, 7.64 and 8.13 GB afterwa
 On a machine that was busy compiling, splits of 1.9 GB had longest requests of 20, 31 and 23 ms.
 
 With `--accounts 30000 --move`, three nodes were added after one split of 0.96 GB. The new nodes stored 0.45 GB per half. The two old nodes that kept one half were at 0.49 GB within 25 and 75 s, at the pace of merges.
-The space of a 7.5 GB shard was not followed to its end.
+A sole replica of 1.58 GB that gave away a quarter began to shrink after 20 s, and had 1.19 GB after 100 s.
+The space of a 7.5 GB shard was not followed to its end: the script stopped after 20 s without a change. It now waits once more.
 
 The main job without a split is unchanged. In three alternating runs of 15 s (dense, 120,000 operations/s on 6 cores), `04c148e8` took 37.7, 36.9 and 37.1 µs of CPU time per operation, and `94392991` 37.3, 37.4 and 37.3.
 

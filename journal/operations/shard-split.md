@@ -103,4 +103,4 @@ A mutation that only copied the parent's verified boot id was not caught, since 
 - A split needs all replicas of its shard. Splits happen one at a time, at about two per second.
 - Replicas that share a generation read each other's bytes in scans: four times their own after 16 shards have become 64 on five nodes. The first design re-sent a replica with less than a quarter.
   That is not built, since the only existing trigger is to declare the replica damaged, which also drops its history.
-- A sole replica whose disk is put back from before a split, and vouched for, serves the child's keys in the parent. Nothing repeats the entry.
+- A sole replica whose disk is put back from before a split, and vouched for, has no replica of the child, whose keys stay unavailable. Nothing repeats the entry.
