@@ -73,7 +73,7 @@ Objects are immutable. `src/archive/format/archive_format.h` has the fields, in 
 
 | Name | Index | Blocks |
 |---|---|---|
-| `identity` | The cluster's id and name. Its own seed has the id 0 | |
+| `identity` | The cluster's id and name, and a random id of the archive. Its own seed has the id 0 | |
 | `segments/GENERATION-N-of-COUNT/GROUP/SEQUENCE` | A chunk for each shard of the part, with copies of its `Cut` entries; `strong_only_fields` | Each shard's `EntryRun`s |
 | `bases/SHARD/INDEX-NONCE/PIECE` | The last key of each block | Store pairs in key order |
 | `bases/SHARD/INDEX-NONCE/index` | The last key of each piece. It is created last | The `TransactionsReply` |

@@ -20,6 +20,7 @@ The data had collections, deadlines, idempotency keys, binary keys and deleted r
 | Find | Change |
 |---|---|
 | Three ways in which `standby promote` lost writes with exit status 0, or stopped both clusters | [Fixed](../bugs/backup/promotion-loses-writes-or-stops-both-clusters.md) |
+| A standby followed a second archive of its primary, and had an item twice | [Fixed](../bugs/backup/standby-mixes-two-archives.md) |
 | `archive repartition` took a COUNT above the founding shard count. The archivers exited, and no new one started | Refused |
 | `purge` of a fenced cluster waited without end | Refused |
 | `archive prune` failed when two of its threads emptied one directory | Its author had already fixed it |

@@ -219,6 +219,23 @@ def test_a_standby_that_is_behind_does_not_fence_the_primary(primary, standby, a
     assert primary.run_client_command("standby", "status") == "4 shards: primary\n"
 
 
+def test_refuses_a_second_archive_of_its_primary(primary, standby, archive, tmp_path):
+    """After a return of the primary to its copy, that has other entries at the same indexes."""
+    (tmp_path / "second").mkdir()
+    with Archive(primary, tmp_path / "second") as second:
+        second.start_archiver()
+        second.wait_for_new_cut()
+        archive.start_archiver()
+        archive.start_applier(standby)
+        wait_for_standby(standby, archive.wait_for_new_cut())
+        archive.kill_archivers()
+        for command in ("promote", "follow"):
+            assert "has followed another archive" in second.get_error(
+                "standby", command, second.url, "--config", standby.config_path)
+    archive.url = f"file://{archive.path.rename(tmp_path / 'moved')}"
+    promote_standby(archive, standby)
+
+
 def test_stops_no_cluster_that_has_data(primary, standby, archive):
     standby.run_client_command("set", "player", "name", "Ada")
     archive.start_archiver()

@@ -28,8 +28,11 @@ inline constexpr std::string_view archived_generation_prefix("\0\0\0\0\0\0", 6);
 struct ArchiveIdentity {
   ClusterId cluster_id = ClusterId::None;
   std::string cluster_name;
+  std::uint64_t archive_id = 0;  // Random. It tells the archives of one cluster apart.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.cluster_id, self.cluster_name); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.cluster_id, self.cluster_name, self.archive_id);
+  }
 };
 
 // CB14: of promotion_name. It makes the archivers fence their cluster.

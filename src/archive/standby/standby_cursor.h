@@ -43,7 +43,9 @@ struct StandbyCursor {
 
   std::uint64_t nonce = 0;
   StandbyStage stage = StandbyStage::None;
-  ClusterId source_cluster_id = ClusterId::None;
+  // The indexes below are valid only in that archive. Another one of the same cluster can have
+  // other entries at them, if the cluster was replaced by its copy (L3).
+  std::uint64_t archive_id = 0;
   // These describe the cut, from Loading on, so that its manifest may be pruned once it is loaded.
   std::uint64_t manifest_number = 0;
   std::uint64_t gap_count = 0;
@@ -54,7 +56,7 @@ struct StandbyCursor {
   PromotionKind final_kind = PromotionKind::Drill;  // Whose guarantees that cut has.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.nonce, self.stage, self.source_cluster_id, self.manifest_number, self.gap_count,
+    visit(self.nonce, self.stage, self.archive_id, self.manifest_number, self.gap_count,
           self.time_ms, self.sources, self.final_number, self.final_kind);
   }
 };

@@ -63,7 +63,7 @@ Status StandbyShards::read_shards(BackupPart part) {
       shards_.emplace_back().id = id;
     }
   }
-  const ClusterId source_cluster_id = pool_.get_catalog().get_identity().cluster_id;
+  const ArchiveIdentity& identity = pool_.get_catalog().get_identity();
   return process_shards(select_stages(), [&](std::size_t job_index, StandbyShard& shard) {
     const Result<RoleState> state = get_client(job_index).read_role(*table, shard.id);
     if (!state.is_ok()) {
@@ -74,11 +74,11 @@ Status StandbyShards::read_shards(BackupPart part) {
       return make_error(ErrorCode::InvalidArgument, "a later release has written to shard {}",
                         shard.id);
     }
-    if (cursor->stage != StandbyStage::None && cursor->source_cluster_id != source_cluster_id) {
+    if (cursor->stage != StandbyStage::None && cursor->archive_id != identity.archive_id) {
       return make_error(ErrorCode::InvalidArgument,
-                        "the cluster has followed cluster {}, but the archive is of cluster {}",
-                        format_cluster_id(cursor->source_cluster_id),
-                        format_cluster_id(source_cluster_id));
+                        "the cluster has followed another archive than this one of cluster {}; use "
+                        "the earlier URL, or create a new standby",
+                        format_cluster_id(identity.cluster_id));
     }
     shard.state = *state;
     shard.hashes = state->hashes;
@@ -108,7 +108,7 @@ Status StandbyShards::set_stage(const Selection& shards, StandbyStage stage) {
   return process_shards(shards, [&](std::size_t job_index, StandbyShard& shard) {
     StandbyCursor cursor = shard.cursor;
     cursor.stage = stage;
-    cursor.source_cluster_id = pool_.get_catalog(job_index).get_identity().cluster_id;
+    cursor.archive_id = pool_.get_catalog(job_index).get_identity().archive_id;
     return shard.store_cursor(get_client(job_index), std::move(cursor));
   });
 }

@@ -12,6 +12,7 @@
 #include "backup/cluster_reader.h"
 #include "cluster/admin/settings_client.h"
 #include "common/cluster_id.h"
+#include "runtime/random_seed.h"
 
 namespace tandemkv {
 namespace {
@@ -68,8 +69,8 @@ Status Archiver::start_threads(AdminClient& admin) {
       !status.is_ok()) {
     return status;
   }
-  Result<ArchiveCatalog> root =
-      ArchiveCatalog::open_for_cluster(options_.url, {map->cluster_id, admin.get_config().name});
+  Result<ArchiveCatalog> root = ArchiveCatalog::open_for_cluster(
+      options_.url, {map->cluster_id, admin.get_config().name, make_random_seed()});
   const Result<Partitioning> partitioning =
       root.is_ok() ? find_partitioning(*root, options_.part.count) : root.get_status();
   if (Status status = partitioning.is_ok() ? enable_cuts(admin, *map) : partitioning.get_status();
