@@ -154,8 +154,9 @@ def print_usage(machines: list[MachineLog], windows: dict[str, Window]) -> None:
 
 
 def print_counters(machines: list[MachineLog], windows: dict[str, Window]) -> None:
-    totals = [sum((machine.count_increases(window) for machine in machines), Counter())
-              for window in windows.values()]
+    totals: list[Counter[str]] = [
+        sum((machine.count_increases(window) for machine in machines), Counter())
+        for window in windows.values()]
     print_heading("Counter of the nodes", *windows)
     for name in sorted(set().union(*totals)):
         if name.startswith(COUNTER_PREFIXES):
@@ -299,7 +300,8 @@ def main() -> None:
     times = schedule["times"]
     load_times = [get_percentile([machine.events[event]["time"] for machine in machines
                                   if event in machine.events], 90) for event in ("load", "loaded")]
-    windows = {"load": tuple(load_times)} | dict(zip(schedule["phases"], zip(times, times[1:])))
+    windows = {"load": (load_times[0], load_times[1])}
+    windows.update(zip(schedule["phases"], zip(times, times[1:])))
     print_completion_times(machines)
     print_usage(machines, windows)
     print_counters(machines, windows)

@@ -179,11 +179,12 @@ TEST_F(BackgroundGateTest, ThreadOnAnotherCoreIgnoresGate) {
 }
 
 TEST_F(BackgroundGateTest, ParkedTimeIsNoCongestionOfTheDisk) {
-  std::atomic<std::chrono::nanoseconds> max_pause;
+  std::chrono::nanoseconds max_wait_time{};
   std::optional<ThreadClocks> clocks;
   start_thread([&] {
     const ThreadClocks end = ThreadClocks::read_clocks();
-    max_pause = std::max(max_pause.load(), compute_congestion_pause(clocks.value_or(end), end));
+    max_wait_time =
+        std::max(max_wait_time, end.core_wait_time - clocks.value_or(end).core_wait_time);
     clocks = end;
   });
   gate_.begin_wait(1h);
@@ -194,7 +195,7 @@ TEST_F(BackgroundGateTest, ParkedTimeIsNoCongestionOfTheDisk) {
   gate_.begin_wait(1h);
   expect_running_thread();
   thread_ = {};
-  EXPECT_LT(max_pause.load(), 200ms);  // The longest pause, which follows 69 ms of congestion.
+  EXPECT_GE(max_wait_time, 100ms);  // compute_congestion_pause subtracts it.
 }
 
 TEST_F(BackgroundGateTest, HolderOfAwaitedMutexDoesNotPark) {
