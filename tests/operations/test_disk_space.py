@@ -406,7 +406,16 @@ def test_reserve_takes_space_of_retained_wal_before_another_program(tmp_path):
 
     with run_small_cluster(tmp_path, [DISK_BYTES] * 3) as cluster:
         keys = write_records(cluster, "first", 800)
-        wait_until(lambda: count_bytes("store") > 600 * VALUE_BYTES)
+
+        # The last 260 records can be too few to start a checkpoint.
+        def write_and_test_store():
+            if count_bytes("store") > 600 * VALUE_BYTES:
+                return True
+            if len(keys) < 900:
+                keys.extend(write_records(cluster, f"further{len(keys)}", 1))
+            return False
+
+        wait_until(write_and_test_store)
         cluster.signal_nodes(signal.SIGKILL)
         wal_bytes = count_bytes("wal")
         os.truncate(cluster.get_disk(1) / "reserve", 2 * MEBIBYTE)
