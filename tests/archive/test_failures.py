@@ -198,6 +198,21 @@ def test_retention_bounds_the_objects_and_keeps_every_listed_cut(cluster, archiv
             "export", "--archive", archive.url, "--at", cut)
 
 
+def test_a_spare_archiver_creates_no_pruned_manifest(archive):
+    archive.start_archiver()
+    spare = archive.start_archiver()
+    archive.wait_for_new_cut()
+    spare.send_signal(signal.SIGSTOP)
+    archive.wait_for_new_cut()
+    archive.wait_for_new_cut()
+    archive.run_command("archive", "prune", archive.url, "--retention=0s")
+    first_cut = archive.list_end_cuts()[0]
+    spare.send_signal(signal.SIGCONT)
+    archive.processes[0].kill()
+    archive.wait_for_new_cut()
+    assert archive.list_end_cuts()[0] == first_cut
+
+
 def test_renewal_and_pruning_erase_a_deleted_value(cluster, archive):
     def has_value(value):
         """Decompresses every frame of every object."""

@@ -125,6 +125,10 @@ Result<std::uint64_t> prune_archive(CatalogPool& pool, Duration retention) {
   if (!manifests.is_ok()) {
     return manifests.get_status();
   }
+  // An archiver that is slightly behind would take a deleted number for the next, and create it.
+  if (!manifests->empty() && retention < max_observation_age) {
+    std::this_thread::sleep_for(max_observation_age - retention);
+  }
   // In ascending order, so that an absent manifest after the first is certainly missing.
   for (const std::string& name : *manifests) {
     if (Status status = catalog.get_store().delete_object(name); !status.is_ok()) {
