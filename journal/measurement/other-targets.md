@@ -26,7 +26,21 @@ The old setup would have shown gains of 4.8 and 3.4 times. The pinned one is now
 
 The primaries used their whole cores for small batches, so the replicas hardly ran. A run now needs a lag of at most 250 ms, and Valkey's multiplexed clients pipeline for 250 µs.
 On a busy machine, whose latencies mean nothing, the lag at 300,000/s was 527, 6 and 81 ms with intervals of 125, 250 and 400 µs, and above 600 ms at 600,000/s with each.
-So Valkey's multiplexed rate with five current copies is probably between those two. **It has not been searched on an idle machine.**
+So Valkey's multiplexed rate with five current copies is probably between those two.
+
+### The final setup
+
+Steps of 3 s, and then three alternating runs at each system's best step. Multiplexed is at `9885cde2`, with runs of 6 s; 2,000 clients are at `a73e617a`, with runs of 5 s. The figures are the causal p99, and Valkey's lag.
+
+| Clients | System | Best step; the next | Three runs at the best step | CPU, µs per operation |
+|---|---|---|---|---|
+| 2,000 | TandemKV | 283,000: 0.98. 308,000: 7.5 | 0.78, 0.97, **1.02** | 18.3 to 18.4 |
+| | Valkey | 168,000: 0.93. 183,000: 1.6 | **1.14, 1.25, 1.46** | 32.8 to 32.9 |
+| Multiplexed | TandemKV | 400,000: 0.98. 436,000: 1.15 | 0.95, **1.09**, 0.99 | 13.1 to 13.3 |
+| | Valkey | 400,000: 0.58; 64 ms. 436,000: 0.61; 729 ms | 0.74; **882 ms**. 0.88; 58 ms. 0.68; 158 ms | 14.5 to 14.6 |
+
+The best steps give 1.7 and 1.0 times Valkey's rate, so both targets are missed. Neither system held its best step in every run. With 2,000 clients, Valkey held 141,000/s in one step, at 0.80.
+Multiplexed, only the lag of its replicas limits Valkey: its primaries answered 800,000/s with a p99 of 0.70.
 
 ## Shapes
 
@@ -43,11 +57,30 @@ So Valkey's multiplexed rate with five current copies is probably between those 
 With batching clients, the causal limit ends a search at under half of the rate that the cores can complete.
 
 The second series had the dense shape at 138,000/s for 10 s: 34.0 µs per operation with 0.53; 2.9, and with TLS 36.0 µs with 1.28; 5.1. So TLS costs 6% of CPU time, but doubles the p99.
-Handshakes still ran in the window, and intervals of 4 to 5 ms occurred after 3.0, 5.9 and 7.5 s. **Their cause was not found.**
+Intervals of 4 to 5 ms occurred after 3.0, 5.9 and 7.5 s.
 
 ## TLS
 
-A third series follows.
+Dense, runs of 10 s. The figures are the causal p50, p99 and p99.9 in µs. Series 3 is at `9885cde2`, and series 4 at `a73e617a`, on another VM.
+
+| Variant | Series 3, 138,000/s | Series 3, 165,000/s | Series 4, 138,000/s |
+|---|---|---|---|
+| Without TLS | 116; 451; 887 | 143; 575; 1,343 | 120; 495; 1,039 |
+| TLS, a thread for each poll of the credentials | 191; 1,151; 3,071 | 251; 1,663; 4,479 | 165; 919; 2,719, and 157; 759; 2,207 |
+| The same with a warm-up of 6 s | 193; 1,359; 9,215 | | |
+| TLS without any poll | 191; 1,039; 6,527 | 237; 1,215; 3,839 | |
+| **TLS, one thread for all polls** | | | 171; 807; 2,911, and 179; 791; 2,079 |
+
+A search of series 4, in steps of 2.5 s, held 30,080 per core without TLS (0.89; 3.8). With TLS it held no step: 21,000 had 1.09; 4.3, 27,495 had 1.65; 5.8, and 30,080 had 11; 21.
+The two fixed runs held 23,000, which is 0.76 of that rate. **So the target of 0.85 is still missed, and most of the gap is not explained.**
+
+- **The clients' handshakes are not the cause**, which was the first guess. The benchmark connects all clients before its warm-up, and a longer one did not help. The loops and the WAL's threads also had the same cores with and without TLS.
+- **The poll of the credentials [caused page faults](../bugs/network/credential-poll-page-faults.md).** The fix cut them from 7,700 to 26,300 per loop to at most 7,400, as without TLS. Its gain in the p99 is within the spread.
+- **Up to 20 certificate handshakes complete in the window**, probably since nodes connect to each other as clients only on demand. Each takes about 4 ms of a thread, which on six cores may share a loop's core.
+  That filled the longest iteration of a trace, 8 ms, and so explains some of the long intervals. It is not fixed. It should occur once per pair of nodes, and so matter less in a full run.
+- **The 6% understate the cost.** Without TLS, the loops are already 84% busy at 138,000/s, and further work mostly lengthens their iterations. A profile at 110,000/s on a busy machine had 14% more samples in the loops with TLS, of which half were in libcrypto, which expands a key for each datagram.
+  In a trace, which itself raised the p99 to 2.5 and 4.1 ms, iterations above 0.7 ms took 20% of the loops' time, against 7% without TLS. That run without TLS had stolen time.
+- TLS at 138,000/s is slower than no TLS at 165,000/s, which 14% do not explain. A profile on an idle machine, of the generator too, is the next step.
 
 ## The wait of batching clients
 

@@ -66,9 +66,24 @@ Before is `b1efcafe`, so the rows also include other changes, X8 among them. Aft
 | `auction`, 100,000/s | 29,608, 38,647 and 37,889/s | 40,252, 38,449 and 38,987/s |
 | `drop`, 2,000/s: p50; p99 | 15.1; 24.6 ms | 5.6; 12.2 ms |
 
-So `pay_two` misses one payment per two nominal round trips, 333/s, by 1.5% on real processes. The relay and the nodes' processing add to each of the three trips of a lock; that time was not measured separately.
+In those runs, `pay_two` missed one payment per two nominal round trips, 333/s, by 1.5% on real processes. The relay and the nodes' processing add to each of the three trips of a lock; that time was not measured separately.
 Later runs on a busier machine did not settle it. Three of 4 s completed 360 to 362/s with 350/s offered, one of them with 6 failures. Four of 6 s, minutes later, completed only 277 to 329/s of 340/s.
-In that series, `pay_one` and `add_two` completed 7,482 and 8,608/s. It is not known whether the machine or the longer overload of the sessions' queues caused that.
+In that series, `pay_one` and `add_two` completed 7,482 and 8,608/s.
+
+An idle VM of 32 cores settled both, with runs of 4 s at `9885cde2` and `a73e617a`:
+
+| Case and offered rate | Completed per second, on tmpfs | On the disk |
+|---|---|---|
+| `pay_one`, 25,000 and 40,000/s | All, with a p50 of 12 and 130 ms | |
+| `add_two`, 25,000/s | All, with a p50 of 9.2 ms | |
+| `pay_one`, 100,000/s | 16,180 | 12,336 |
+| `add_two`, 150,000/s | 23,924 | 17,966 |
+| `pay_two`, 340/s | 344, with **28 failures** | 352, with no failure and a p50 of 8.6 ms |
+| `pay_two`, 380/s | 389, with no failure and a p50 of 381 ms | |
+| `pay_two`, 450/s | 419, with 181 failures | |
+
+So `pay_two` exceeds 333/s, and `add_two` reaches at least 0.6 of the highest measured rate of `pay_one`. The cause of the 28 failures is not known, since the script prints no error codes.
+An overloaded run understates the capacity: `pay_one` completes 40,000/s, but only 16,180 when 100,000 are offered. The low figures above therefore show no regression.
 
 ## What was removed, and what was not
 

@@ -1,6 +1,6 @@
-# With TLS, the event loop took a page fault for all new memory
+# With TLS, the event loop bypassed its reserve of memory
 
-Model-labelled. In the dense shape, TLS [doubled the causal p99](../../measurement/other-targets.md#tls) at equal rates.
+Model-labelled. This was found in the search for the cause of [TLS's longer p99](../../measurement/other-targets.md#tls), of which it explains little.
 
 ## Cause
 
@@ -20,7 +20,8 @@ A profile of the loops had 463 samples in page faults with TLS, and 26 without. 
 ## Fix
 
 One thread serves all polls, and is replaced only if its read hangs. `CredentialReloadTest.OneThreadServesAllReadsAndEndsWithTheCredentials` checks that.
-This also removes the 0.2 to 0.4 ms per second for which the start and the end of a thread held the loop's core.
+On an idle machine, at 138,000/s for 10 s, a loop had 1 to 7,409 faults with the fix, 7,699 to 26,294 without it, and 7 to 7,534 without TLS. The causal p99 was 807 and 791 µs, against 919 and 759, so no gain is shown.
+The fix also removes the 0.2 to 0.4 ms per second for which the start and the end of a thread held the loop's core.
 
 Forbidding mimalloc to reclaim segments would leak them. Returning no memory from the thread would put its segment into a cache that the loop also prefers. Neither was tried.
 Lookups of host names still have a thread each, but only when a connection opens.
