@@ -16,6 +16,7 @@ The data had collections, deadlines, idempotency keys, binary keys and deleted r
 | Both clusters split, and lose nodes, appliers and archivers. A switchover, and one to a third cluster | Both clusters | Equal |
 | Spare archivers with pauses, kills, splits, repartitions and a retention of 1 s, for 70 s | `verify` after each step, and the last cut | Equal, but see the pruning below |
 | 2 to 300 shards. The programs of release 0.3.3 during and after a split, and after its cancellation | The archive | Equal. Refused with a clear error, and admitted again |
+| Restores in three and four parts, and a standby's load, killed four times while the targets split | 71,742 records | Equal |
 
 ## Finds
 
@@ -25,6 +26,7 @@ The data had collections, deadlines, idempotency keys, binary keys and deleted r
 | A standby followed a second archive of its primary, and had an item twice | [Fixed](../bugs/backup/standby-mixes-two-archives.md) |
 | `archive repartition` took a COUNT above the founding shard count. The archivers exited, and no new one started | Refused |
 | After `prune --retention 0s`, a spare archiver that had paused for seconds took a deleted manifest's number for the next, and created it again. `verify` then reported missing objects until the next pruning | An archiver trusts what it has seen for 10 s, so a pruning of younger cuts now waits for that. A pause between an archiver's test and its creation can still cause it |
+| `standby status` and `fence` failed with `conflict` during a split | They try again for 10 s |
 | `purge` of a fenced cluster waited without end | Refused |
 | `archive prune` failed when two of its threads emptied one directory | Its author had already fixed it |
 | A cut had a write that started 0.3 ms after the cut's time, which is rounded down and read once per loop iteration. That failed the trades' audit once | The manual names the resolution, and the audit allows 50 ms |

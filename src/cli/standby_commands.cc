@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "archive/catalog/manifest_search.h"
 #include "archive/standby/standby_applier.h"
 #include "archive/standby/standby_promotion.h"
@@ -89,7 +91,19 @@ Status run_promotion(AdminClient& admin, const StandbyArguments& arguments) {
   return cursor.get_status();
 }
 
-Status print_roles(AdminClient& admin) {
+// The map lacks a split for a moment after its shard has it, and that gives Conflict.
+Status repeat_after_split(const std::function<Status()>& run_attempt) {
+  using namespace std::chrono_literals;
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;;
+       std::this_thread::sleep_for(20ms)) {
+    if (Status status = run_attempt();
+        status.code != ErrorCode::Conflict || std::chrono::steady_clock::now() > deadline) {
+      return status;
+    }
+  }
+}
+
+Status try_print_roles(AdminClient& admin) {
   constexpr std::array stage_names = {"",          "claimed",   "loading", "following",
                                       "promoting", "promoting", "promoted"};
   RoleClient client(admin, default_admin_timeout);
@@ -121,9 +135,13 @@ Status print_roles(AdminClient& admin) {
   return {};
 }
 
+Status print_roles(AdminClient& admin) {
+  return repeat_after_split([&] { return try_print_roles(admin); });
+}
+
 Status change_cluster_role(AdminClient& admin, ShardRole role) {
   RoleClient client(admin);
-  const Status status = set_cluster_role(client, role);
+  const Status status = repeat_after_split([&] { return set_cluster_role(client, role); });
   return status.is_ok() ? print_roles(admin) : status;
 }
 

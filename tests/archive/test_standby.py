@@ -236,6 +236,14 @@ def test_refuses_a_second_archive_of_its_primary(primary, standby, archive, tmp_
     promote_standby(archive, standby)
 
 
+def test_reads_and_changes_roles_during_splits(primary, archive):
+    split = archive.start_process("shard", "split", "--to=12", "--config", primary.config_path)
+    while split.poll() is None:
+        for command, role in (("fence", "fenced"), ("status", "fenced"), ("unfence", "primary")):
+            assert primary.run_client_command("standby", command).split()[1:] == ["shards:", role]
+    assert split.returncode == 0
+
+
 def test_stops_no_cluster_that_has_data(primary, standby, archive):
     standby.run_client_command("set", "player", "name", "Ada")
     archive.start_archiver()
