@@ -29,6 +29,6 @@ The data had collections, deadlines, idempotency keys, binary keys and deleted r
 | `standby status` and `fence` failed with `conflict` during a split | They try again for 10 s |
 | `purge` of a fenced cluster waited without end | Refused |
 | `archive prune` failed when two of its threads emptied one directory | Its author had already fixed it |
-| A cut had a write that started 0.3 ms after the cut's time, which is rounded down and read once per loop iteration. That failed the trades' audit once | The manual names the resolution, and the audit allows 50 ms |
+| A cut had a write that started 0.3 ms after the cut's time, which is rounded down and read once per loop iteration. That failed the trades' audit once | The leader reads its clock again for the entry, and rounds up. At first the audit allowed 50 ms instead |
 | No cut is readable without the object `identity` | In the manual |
 | `status` calls a fenced cluster healthy, and `scan` and `delete-prefix` retry there without a message | The first is in the manual |

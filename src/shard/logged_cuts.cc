@@ -32,12 +32,14 @@ void LoggedCuts::raise_served_epoch(Epoch epoch) {
   }
   COVER_BRANCH("CB3_cut_closed");
   const ControlState& latest = executor_.get_latest();
+  // The cached time can precede the submission of a request that has run, and bounds round down.
+  environment_.clock.refresh_time();
   const TimeBounds time = environment_.cluster_clock.get_bounds();
   const CutDetail detail{
       get_successor(previous_epoch),
       epoch,
       executor_.get_latest_hashes(),
-      time.is_precise ? time.latest_ms : environment_.cluster_clock.get_history_time_ms(),
+      time.is_precise ? time.latest_ms + 1 : environment_.cluster_clock.get_history_time_ms(),
       time.is_precise,
       latest.find_oldest_open_index(raft_.get_log().get_last_index() + 1),
       latest.get_role().role == ShardRole::Fenced};

@@ -18,8 +18,6 @@ KEY_PREFIX = "idempotency:v2:ledger:"
 INITIAL_COINS = 10**6
 # Of a cut's entries, which exceeds the true time by the uncertainty of the nodes' clocks.
 MAX_TIME_ERROR_SECONDS = 1
-# That time can also be early: it is rounded down, and an event loop reads it once per iteration.
-MAX_TIME_LAG_SECONDS = 0.05
 
 
 class TradeLedger:
@@ -114,7 +112,7 @@ class TradeLedger:
             "the keys and the effects of the trades differ"
         assert fees == len(applied_names), "the fees and the keys differ"
         for name, (start_time, end_time, is_applied) in self.trades.items():
-            if start_time > latest_time + MAX_TIME_LAG_SECONDS:
+            if start_time > latest_time:
                 assert name not in keys, f"trade {name} started after the cut"
             if is_applied and end_time < earliest_time - MAX_TIME_ERROR_SECONDS:
                 assert name in keys, f"trade {name} was acknowledged before the cut"
