@@ -260,7 +260,7 @@ TEST(VouchableNodesTest, IgnoresPendingViewOfReplicaThatCannotWin) {
   const std::vector<NodeId> pending_voters = {NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4},
                                               NodeId{6}};
   const ClusterMap map = [&] {
-    ClusterMap result{.placement = {pending_voters}};
+    ClusterMap result{.placement = {pending_voters, pending_voters}};
     for (const NodeId node : voters) {
       result.nodes.push_back({.id = node});
     }
@@ -286,7 +286,7 @@ TEST(VouchableNodesTest, IgnoresPendingViewOfReplicaThatCannotWin) {
                                                    .view_index = 55,
                                                    .voters = pending_voters}}};
 
-  const ShardStatus status = merge_reports(map, reports).metadata_shard;
+  const ShardStatus status = merge_reports(map, reports).shards.at(0);
   EXPECT_THAT(status.vouchable_nodes, testing::ElementsAre(NodeId{2}));
   EXPECT_THAT(status.problem, testing::HasSubstr("shard vouch --all"));
 }
@@ -295,7 +295,7 @@ TEST(VouchableNodesTest, IgnoresPendingViewOfReplicaThatCannotWin) {
 TEST(ShardStatusTest, TrustsReportOfFollowerThatHasLostItsDisk) {
   const std::vector<NodeId> voters = {NodeId{1}, NodeId{2}, NodeId{3}};
   const ClusterMap map{.nodes = {{.id = NodeId{1}}, {.id = NodeId{2}}, {.id = NodeId{3}}},
-                       .placement = {voters}};
+                       .placement = {voters, voters}};
   const ReplicaReport follower{
       .term = Term{1}, .leader = NodeId{1}, .trust = Trust::Verified, .voters = voters};
   ReplicaReport leader = follower;
@@ -307,7 +307,7 @@ TEST(ShardStatusTest, TrustsReportOfFollowerThatHasLostItsDisk) {
     const NodeReports reports = {{NodeId{1}, NodeReport{.replicas = {leader}}},
                                  {NodeId{2}, NodeReport{.replicas = {follower}}},
                                  {NodeId{3}, NodeReport{.replicas = third_replicas}}};
-    return merge_reports(map, reports).metadata_shard.problem;
+    return merge_reports(map, reports).shards.at(0).problem;
   };
 
   EXPECT_EQ(get_problem({follower}), "");

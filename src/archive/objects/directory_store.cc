@@ -47,7 +47,8 @@ Result<bool> DirectoryStore::execute_creation(std::string_view name, std::string
   }
   const absl::Cleanup delete_temporary_file = [&] { ::unlink(temporary_path.c_str()); };
   const FilePointer file(::fdopen(descriptor, "w"), std::fclose);
-  if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() ||
+  if (!file ||
+      (!bytes.empty() && std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size()) ||
       std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0) {
     return make_file_error("cannot write", path);
   }
