@@ -14,7 +14,8 @@ constexpr std::size_t max_result_file_bytes = std::size_t{1} << 30;
 
 void add_load_options(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--workload", options.workload_path, "Workload file");
-  app.add_option("--rate", options.overrides.rate, "Operations per second, over all workers")
+  app.add_option("--rate", options.overrides.rate,
+                 "Operations per second, over all workers. Scales each group in proportion")
       ->check(CLI::Range(0.0, 1e9));
   app.add_option("--rate-factor", options.overrides.rate_factor, "Multiplies the rate")
       ->check(CLI::Range(0.0, 1e6));
@@ -28,11 +29,12 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
       [&](double seconds) {
         options.overrides.assignments.push_back(fmt::format("duration_seconds={}", seconds));
       },
-      "Seconds of the measured window");
+      "Seconds of the measured window. Scales the phases in proportion");
   app.add_option("--seed", options.seed, "Seeds the arrivals, keys and sizes")
       ->capture_default_str();
   app.add_option("--threads", options.thread_count,
-                 "Default: one per 100,000 actions/s, or per 25,000 with many clients")
+                 "Default: one per 100,000 actions/s, or per 25,000 with 100 or more clients; "
+                 "three times as many with --history; up to half the cores")
       ->check(CLI::Range(1, 1024))
       ->take_last();
   app.add_option("--first-core", options.first_core,
@@ -54,12 +56,14 @@ void add_load_options(CLI::App& app, BenchmarkOptions& options) {
       ->check(CLI::Range(1, 86400))
       ->capture_default_str();
   app.add_option("--failure-log", options.failure_log_path,
-                 "Writes a JSON line for each failed operation");
+                 "Writes a JSON line for each failed operation, with its times, shard and error");
 }
 
 void add_worker_options(CLI::App& app, BenchmarkOptions& options) {
   CLI::App& group = *app.add_option_group("Several workers or stages");
-  group.add_option("--stages", options.stages, "Default: load,run,audit,report")
+  group
+      .add_option("--stages", options.stages,
+                  "Default: load,run,audit,report. clean deletes the run's records")
       ->delimiter(',')
       ->check(CLI::IsMember({"load", "run", "audit", "report", "clean"}));
   group.add_option("--run-id", options.run_id, "Prefix of all keys. Default: random");

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
+#include <future>
 #include <thread>
 
 #include "common/keys.h"
@@ -142,6 +144,13 @@ void Coordinator::publish_result(const std::string& key, const RunResult& result
 void Coordinator::collect_results(const std::string& key, RunResult& total) {
   wait_for_most_workers(key);
   const std::vector<std::uint64_t> missing_workers = list_missing_workers(key);
+  // Decoding takes longer than reading, so other threads do it.
+  std::deque<std::future<RunResult>> results;
+  const auto merge_results = [&](std::size_t remaining_count) {
+    for (; results.size() > remaining_count; results.pop_front()) {
+      total.merge_from(results.front().get());
+    }
+  };
   for (std::uint64_t index = 0; index < worker_.count; ++index) {
     if (std::ranges::binary_search(missing_workers, index)) {
       continue;
@@ -152,8 +161,11 @@ void Coordinator::collect_results(const std::string& key, RunResult& total) {
     for (const Field& chunk : reply.results.at(0).fields) {
       bytes += chunk.value;
     }
-    total.merge_from(decode_result(bytes, quote_bytes(result_key)));
+    results.push_back(
+        std::async(std::launch::async, decode_result, std::move(bytes), quote_bytes(result_key)));
+    merge_results(std::thread::hardware_concurrency());
   }
+  merge_results(0);
 }
 
 }  // namespace tandemkv::bench

@@ -17,9 +17,7 @@ template <int precision_bits>
 class BasicHistogram {
  public:
   void add_value(std::uint64_t value) {
-    const int shift = std::max(static_cast<int>(std::bit_width(value)) - precision_bits - 1, 0);
-    const std::size_t index =
-        (static_cast<std::size_t>(shift) << precision_bits) + (value >> shift);
+    const std::size_t index = get_index(value);
     if (index >= bucket_counts_.size()) {
       bucket_counts_.resize(index + 1);
     }
@@ -64,9 +62,35 @@ class BasicHistogram {
     return buckets;
   }
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(BasicHistogram, bucket_counts_, value_count_, max_value_)
+  // An array of the maximum, and of the index and the count of each bucket that has a value. Most
+  // buckets are empty, and one machine decodes the timelines of hundreds of workers.
+  friend void to_json(nlohmann::json& numbers, const BasicHistogram& histogram) {
+    numbers = nlohmann::json::array({histogram.max_value_});
+    for (std::size_t index = 0; index < histogram.bucket_counts_.size(); ++index) {
+      if (histogram.bucket_counts_[index] > 0) {
+        numbers.push_back(index);
+        numbers.push_back(histogram.bucket_counts_[index]);
+      }
+    }
+  }
+
+  friend void from_json(const nlohmann::json& numbers, BasicHistogram& histogram) {
+    histogram = {};
+    histogram.max_value_ = numbers.at(0);
+    histogram.bucket_counts_.resize(get_index(histogram.max_value_) + 1);
+    for (std::size_t offset = 1; offset < numbers.size(); offset += 2) {
+      const std::uint64_t count = numbers.at(offset + 1);
+      histogram.bucket_counts_.at(numbers[offset]) = count;
+      histogram.value_count_ += count;
+    }
+  }
 
  private:
+  static std::size_t get_index(std::uint64_t value) {
+    const int shift = std::max(static_cast<int>(std::bit_width(value)) - precision_bits - 1, 0);
+    return (static_cast<std::size_t>(shift) << precision_bits) + (value >> shift);
+  }
+
   static std::uint64_t get_upper_bound(std::size_t index) {
     const std::size_t shift = std::max<std::size_t>(index >> precision_bits, 1) - 1;
     return ((index - (shift << precision_bits) + 1) << shift) - 1;

@@ -159,8 +159,8 @@ void LatencyRecorder::record_shard(const ActionState& action, bool is_completed,
 
 void LatencyRecorder::record_outage(std::uint32_t shard, double due_time, double end_time) {
   const double start_time = std::max(due_time, shard_states_[shard].last_completion_time);
-  std::uint64_t& maximum = result_.shards[shard].max_unavailable_us;
-  maximum = std::max(maximum, static_cast<std::uint64_t>((end_time - start_time) * 1e6));
+  result_.shards[shard].add_outage(start_time,
+                                   static_cast<std::uint64_t>((end_time - start_time) * 1e6));
 }
 
 void LatencyRecorder::close_outages() {

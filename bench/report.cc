@@ -56,10 +56,12 @@ void add_latencies(const RunResult& result, Json& report) {
   PathTotals paths;
   PathTotals steps;
   std::map<std::string, std::map<std::string, PathTotals>> phases;
+  std::map<std::string, PathTotals> phase_steps;
   for (const auto& [labels, statistics] : result.latencies) {
     add_to_totals(paths, labels[path_label], statistics);
     add_to_totals(phases[labels[phase_label]][labels[group_label]], labels[path_label], statistics);
     steps[labels[step_label]].merge_from(statistics);
+    phase_steps[labels[phase_label]][labels[step_label]].merge_from(statistics);
   }
   const double seconds = result.duration_seconds;
   const Json path_descriptions = describe_totals(paths, seconds);
@@ -82,6 +84,7 @@ void add_latencies(const RunResult& result, Json& report) {
   report["steps"] = describe_totals(steps, seconds);
   report["phases"] = Json::object();
   for (const auto& [phase, phase_seconds] : result.phase_seconds) {
+    report["phase_steps"][phase] = describe_totals(phase_steps[phase], phase_seconds);
     for (const auto& [group, totals] : phases[phase]) {
       report["phases"][phase][group] = describe_totals(totals, phase_seconds);
     }
@@ -113,7 +116,8 @@ void add_shards(const RunResult& result, Json& report) {
     max_unavailable_ms = std::max(max_unavailable_ms, unavailable_ms);
     shards.push_back({{"count", shard.latencies_us.get_count()},
                       {"p99_us", shard.latencies_us.get_percentile(99)},
-                      {"max_unavailable_ms", unavailable_ms}});
+                      {"max_unavailable_ms", unavailable_ms},
+                      {"max_unavailable_start_seconds", shard.max_unavailable_start_seconds}});
   }
   report["max_unavailable_ms"] = max_unavailable_ms;
   report["shards"] = shards;

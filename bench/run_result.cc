@@ -10,7 +10,7 @@
 namespace tandemkv::bench {
 namespace {
 
-constexpr int result_format_version = 4;
+constexpr int result_format_version = 5;
 
 template <typename Element>
 void merge_vectors(std::vector<Element>& target, const std::vector<Element>& source) {
@@ -56,7 +56,14 @@ void TimelineBucket::merge_from(const TimelineBucket& other) {
 
 void ShardStatistics::merge_from(const ShardStatistics& other) {
   latencies_us.merge_from(other.latencies_us);
-  max_unavailable_us = std::max(max_unavailable_us, other.max_unavailable_us);
+  add_outage(other.max_unavailable_start_seconds, other.max_unavailable_us);
+}
+
+void ShardStatistics::add_outage(double start_seconds, std::uint64_t duration_us) {
+  if (duration_us > max_unavailable_us) {
+    max_unavailable_us = duration_us;
+    max_unavailable_start_seconds = start_seconds;
+  }
 }
 
 void SubscribedRecord::merge_from(const SubscribedRecord& other) {

@@ -48,9 +48,12 @@ struct ShardStatistics {
   CoarseHistogram latencies_us;
   // The longest time for which a request of one thread was due and none of its requests completed.
   std::uint64_t max_unavailable_us = 0;
+  double max_unavailable_start_seconds = 0;
 
   void merge_from(const ShardStatistics& other);
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(ShardStatistics, latencies_us, max_unavailable_us)
+  void add_outage(double start_seconds, std::uint64_t duration_us);
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(ShardStatistics, latencies_us, max_unavailable_us,
+                                 max_unavailable_start_seconds)
 };
 
 struct SubscribedRecord {

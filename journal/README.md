@@ -3,7 +3,7 @@
 One entry per design decision: the problem, the options with their numbers, and what failed. Entries
 describe the code at the time of writing; [docs/](../docs/) describes the present.
 Each file under [bugs/](bugs/), in the directory of its area, has one bug, or a few related ones: who found it, its cause, its fix, the cost and the test. The open ones are the README's [known issues](../README.md#known-issues).
-Commit `7050c8d` combines the development of 0.3.0, so the commits that entries cite from that period are not in the repository. "Version 0.3.0" in a measurement means [such a build](../docs/performance.md#builds).
+Commit `7050c8d` combines the development of 0.3.0, so the commits that entries cite from that period are not in the repository. "Version 0.3.0" in a measurement means [such a build](measurement/performance-0.3.md#builds).
 
 ## Protocol
 
@@ -32,6 +32,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [cluster-time](protocol/cluster-time.md): Deadlines that no single clock can move
 - [logged-cuts](protocol/logged-cuts.md): Consistent cuts that any reader of the logs can find
 - [leading-failures](protocol/leading-failures.md): The loser of a contested drop, with a key, in one round trip
+- [idle-client-ids](protocol/idle-client-ids.md): Idle clients keep their ids while the tables have space
 - [fast-deadlines](protocol/fast-deadlines.md): Idempotency keys and causal requests on deadlines in one round trip
 - [key-expiry-at-volume](protocol/key-expiry-at-volume.md): Expiry at 36,000 keys a second without a load per key, and a run of 20 minutes
 - [old-disks](protocol/old-disks.md): A quorum that tolerates any minority of old disks
@@ -84,6 +85,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [fair-queue](network/fair-queue.md): Who waits and who is refused, one window per link, and the rate of expiry
 - [overload](network/overload.md): Behavior beyond capacity
 - [link-window](network/link-window.md): Replication over a slow link
+- [large-failovers](network/large-failovers.md): Substitutes for a successor, connections between nodes, and needless refusals of clients
 - [leader-placement](network/leader-placement.md): Failover, return and balance by load, health and warmth
 - [hot-shard-relays](network/hot-shard-relays.md): Followers that relay the requests of a hot shard, built and removed
 - [fitness-to-lead](network/fitness-to-lead.md): Nodes that send heartbeats and do not serve
@@ -137,11 +139,13 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [benchmark](measurement/benchmark.md): The load generator and its audit
 - [performance-0.1](measurement/performance-0.1.md): The measurements of version 0.1.0
 - [performance-0.2](measurement/performance-0.2.md): The measurements of version 0.2.0
+- [performance-0.3](measurement/performance-0.3.md): The measurements of version 0.3
 - [release-comparison](measurement/release-comparison.md): Version 0.3.0 against 0.2.0 on one machine
 - [cost-of-fixes](measurement/cost-of-fixes.md): What the fixes after `7050c8d` and after 0.3.3 cost the main job
 - [reference-run](measurement/reference-run.md): The reference run's method, and the baseline of 0.3.3
 - [capacity](measurement/capacity.md): The dense shape's capacity on one disk, and what limits it
 - [other-targets](measurement/other-targets.md): Valkey at its best, the other shapes, and players beside each fault
+- [runs-0.4](measurement/runs-0.4.md): The runs behind the figures of 0.4.0, and the design that would remove each miss
 - [single-machine-limits](measurement/single-machine-limits.md): The roofline of one machine
 - [multi-machine](measurement/multi-machine.md): What separate machines showed
 - [rebuild-at-size](measurement/rebuild-at-size.md): What restarted and slowed a large rebuild, where disk space levels off, and why saves are refused
@@ -149,7 +153,9 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [scale-runs](measurement/scale-runs.md): Every run on separate machines, by commit
 - [where-the-time-goes](measurement/where-the-time-goes.md): Whether the machines of a large cluster compute, send or wait
 - [rehearsal](measurement/rehearsal.md): Parts of the run on 1,000 machines, and the cause of each failed request
+- [full-size-run](measurement/full-size-run.md): The full load on 500 machines, and the clients' congestion that failed it
 - [interface-timings](measurement/interface-timings.md): Earlier timings of the client interfaces, backups and TLS
+- [feature-figures](measurement/feature-figures.md): The archive, backups, subscriptions, client interfaces, the gateway and sizing, up to the first build of 0.4.0
 - [special-loads](measurement/special-loads.md): The fast path at 2 ms, idle nodes, overload and degraded clusters
 
 ## Testing and reviews
@@ -162,6 +168,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [history-check-0.4](testing/history-check-0.4.md): A model-labelled check of release 0.4.0 and its rolling upgrade under faults
 - [history-check-fast-paths](testing/history-check-fast-paths.md): A model-labelled check of keys on the fast path, anchors, additions and datagram streams under faults
 - [history-check-splits](testing/history-check-splits.md): A model-labelled check of splits, stored failures, sliced captures and logged cuts under faults
+- [history-check-succession](testing/history-check-succession.md): A model-labelled check of entry checksums, substitutes and switchovers, and a vouch that revives a moved shard
 - [safety-review](testing/safety-review.md): A model-labelled review of damage, identity, old disks, time, resends, libraries, system calls and backups
 - [design-review](testing/design-review.md): A model-labelled review of the design
 - [transaction-review](testing/transaction-review.md): A model-labelled review of parallel commit, batching and the gateway's write rule

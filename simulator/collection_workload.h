@@ -21,6 +21,7 @@ class CollectionWorkload {
 
   // Stops the traffic, reads the journal and the collections, and compares all results.
   void check_results(Duration timeout);
+  void stop_traffic() { is_active_ = false; }
 
  private:
   struct Call {

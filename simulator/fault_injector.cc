@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "raft/entry_checksum.h"
 #include "simulator/entry_faults.h"
 #include "simulator/environment/instrumentation_registry.h"
 #include "simulator/store_faults.h"
@@ -350,7 +349,8 @@ void FaultInjector::change_unapplied_entry() {
   const LogIndex entry_count = log.get_last_index() - replica->get_state().get_applied_index();
   const LogIndex index =
       log.get_last_index() - random_.draw_index(std::max<LogIndex>(entry_count, 1));
-  if (entry_count > 0 && has_entry_checksum(log.get_entry(index)) && reserve_state_loss(node)) {
+  // A second change could undo the first in memory, and so hide a bad copy in the WAL.
+  if (entry_count > 0 && !has_unapplied_bad_entry(node) && reserve_state_loss(node)) {
     cluster_.get_scheduler().write_trace("fault: {} changes index={} of shard={}", node.get_name(),
                                          index, shard);
     change_log_entry(node, shard, index, 1);

@@ -23,6 +23,7 @@ class IdempotencyWorkload {
   void start_order();
   // Stops the traffic, repeats every order until it has an outcome, and compares the records.
   void check_orders(Duration timeout);
+  void stop_traffic() { is_active_ = false; }
 
  private:
   using StepCallback = std::function<void(bool)>;  // Gets false after a transient error.

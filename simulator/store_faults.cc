@@ -100,12 +100,15 @@ void check_repair_of_lost_cell(SimulatedCluster& cluster, Duration timeout) {
     other.get_storage().wipe_disk();
     other.start_process();
   }
-  const auto has_cell = [&] {
-    return node.find_replica(shard)->get_raft_state().is_inactive() ||
-           !storage.list_keys(get_prefix(node, shard) + key.substr(generation_prefix_bytes))
-                .empty();
+  const auto is_repaired = [&] {
+    // A split that was requested earlier may give the key to a child.
+    const ShardId owner = cluster.get_map().make_shard_table().get_hash_shard(get_stored_hash(key));
+    const Replica* const replica = node.find_replica(owner);
+    return replica != nullptr && !key.starts_with(get_prefix(node, owner)) &&
+           (replica->get_raft_state().is_inactive() ||
+            !storage.list_keys(get_prefix(node, owner) + key.substr(generation_prefix_bytes))
+                 .empty());
   };
-  const auto is_repaired = [&] { return !key.starts_with(get_prefix(node, shard)) && has_cell(); };
   if (cluster.wait_until(is_repaired, timeout)) {
     cluster.check_convergence(timeout);
   } else {

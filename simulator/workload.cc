@@ -133,6 +133,16 @@ void Workload::check_liveness(Duration timeout) {
   if (subscriptions_) {
     subscriptions_->stop_traffic();
   }
+  // These two continue during the checks before their own. They can overload a tiny cluster, which
+  // then refuses new clients for as long as that lasts.
+  cluster_.get_scheduler().schedule_action(timeout / 2, [this] {
+    if (orders_) {
+      orders_->stop_traffic();
+    }
+    if (collections_) {
+      collections_->stop_traffic();
+    }
+  });
   if (payments_) {
     payments_->check_payments(timeout);
   }

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Times cold logins and saves on one TandemKV node and on Apache Kvrocks, in one memory cgroup.
+"""Times cold logins and saves on one TandemKV node and on Apache Kvrocks.
 
+Kvrocks reads through the page cache, so a comparison with it needs --cgroup.
 Unknown options are passed to the benchmark.
 """
 
@@ -95,7 +96,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     harness.add_cluster_options(parser)
     parser.set_defaults(nodes=1, shards=1, cluster_set=["settings.memory_bytes=512MiB"])
-    parser.add_argument("--cgroup", type=Path, required=True,
+    parser.add_argument("--cgroup", type=Path,
                         help="directory of an empty cgroup with a memory limit, for the servers")
     parser.add_argument("--peer-directory", type=Path, help="of kvrocks; default: PATH")
     parser.add_argument("--kvrocks-set", action="append", default=[], metavar="KEY=VALUE")
@@ -106,14 +107,17 @@ def main() -> int:
     cores = sorted(os.sched_getaffinity(0))
     if not 0 < options.server_cores < len(cores):
         parser.error(f"--server-cores must be from 1 to {len(cores) - 1}")
-    if not (options.cgroup / "cgroup.procs").exists():
+    if "kvrocks" in options.systems and not options.cgroup:
+        parser.error("the system kvrocks needs --cgroup")
+    if options.cgroup and not (options.cgroup / "cgroup.procs").exists():
         parser.error(f"--cgroup {options.cgroup} has no file cgroup.procs")
     for name in options.systems:
         print(name, flush=True)
         with contextlib.ExitStack() as stack:
             with harness.restrict_cores(cores[:options.server_cores]):
                 server = start_functions[name](stack, options)
-            (options.cgroup / "cgroup.procs").write_text(str(server[0]))
+            if options.cgroup:
+                (options.cgroup / "cgroup.procs").write_text(str(server[0]))
             with harness.restrict_cores(cores[options.server_cores:]):
                 measure_server(server, benchmark_arguments)
     return 0

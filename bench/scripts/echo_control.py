@@ -27,7 +27,8 @@ MAX_PROBE_RATE = 35_000
 @dataclass
 class EchoResult:
     message_count: int
-    worst_p99_us: int  # Of any probe.
+    worst_p50_us: int  # Of any probe.
+    worst_p99_us: int
 
 
 @dataclass
@@ -41,6 +42,7 @@ class EchoLoad:
             raise RuntimeError("tandemkv-echo probe failed")
         reports = list(map(json.loads, outputs))
         return EchoResult(sum(report["count"] for report in reports),
+                          max(report["p50_us"] for report in reports),
                           max(report["p99_us"] for report in reports))
 
 

@@ -150,6 +150,14 @@ class LocalCluster:
                 *(["--first-loop-core=0"] if options.pin_cores else []),
                 *(f"--set={assignment}" for assignment in options.cluster_set))
 
+    def import_python_client(self) -> Any:
+        """Returns the package of this checkout, with the library of the cluster's build."""
+        os.environ["TANDEMKV_LIBRARY"] = str(
+            self.options.bin_directory.parent / "lib" / "libtandemkv.so")
+        if "tandemkv" not in sys.modules:
+            sys.path.insert(0, str(REPOSITORY_DIRECTORY / "clients" / "python"))
+        return __import__("tandemkv")
+
     def get_config_path(self) -> Path:
         return self.directory / "cluster.toml"
 

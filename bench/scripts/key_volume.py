@@ -2,19 +2,26 @@
 """Runs key_volume.toml, and prints one row per period: does expiry keep pace with new keys?
 
 Memory and space are the means of the nodes at the end of a period, and latencies the medians of
-its intervals of 100 ms. Other options go to tandemkv-bench.
+its intervals of 100 ms. An echo server on the same cores shows how the machine's own latency
+changes. Other options go to tandemkv-bench.
 """
 
 import argparse
+import os
 import statistics
 import time
 from pathlib import Path
 
+import echo_control
 import harness
 import monitored_cluster
 from machine_counters import subtract_counters
 
 MEBIBYTE = 1024 * 1024
+ECHO_PORT_OFFSET = 50
+ECHO_RATE = 500
+# The start of an echo server takes 1 s, and its probe must end within the period.
+ECHO_MARGIN_SECONDS = 2
 
 
 def count_file_bytes(directory: Path) -> int:
@@ -34,6 +41,15 @@ def read_sizes(cluster: harness.LocalCluster) -> dict[str, float]:
     return {name: statistics.mean(size[name] for size in sizes) for name in sizes[0]}
 
 
+def measure_echo(options: argparse.Namespace) -> echo_control.EchoResult:
+    """Takes nearly one period."""
+    with echo_control.start_echo_load(
+            options.bin_directory, [options.base_port + ECHO_PORT_OFFSET],
+            sorted(os.sched_getaffinity(0)), ECHO_RATE, 1,
+            max(options.period_seconds - ECHO_MARGIN_SECONDS, 1)) as load:
+        return load.wait_for_result()
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     harness.add_cluster_options(parser)
@@ -47,16 +63,21 @@ def main() -> int:
         counters = monitored_cluster.read_counters(cluster, [])
         start_time = time.monotonic()
         for period in range(1, options.period_count + 1):
+            echo = measure_echo(options)
             time.sleep(max(start_time + period * options.period_seconds - time.monotonic(), 0))
             previous, counters = counters, monitored_cluster.read_counters(cluster, [])
             usage = subtract_counters(counters, previous)
-            cpu_seconds = sum(value for name, value in usage.items() if name.startswith("cpu/"))
+            cpu_cores, waiting_cores = (
+                sum(value for name, value in usage.items() if name.startswith(prefix))
+                / usage["seconds"] for prefix in ("cpu/", "wait/"))
             print(f"period {period}:",
                   *(f"{name} {size / MEBIBYTE:.0f} MiB," for name, size in
                     read_sizes(cluster).items()),
                   f"expired {usage['metric/expired_records_total']:.0f},"
                   f" loads {usage['metric/cache_misses_total']:.0f},"
-                  f" cores {cpu_seconds / usage['seconds']:.2f}", flush=True)
+                  f" cores {cpu_cores:.2f}, waiting for a core {waiting_cores:.2f},"
+                  f" steal {usage['steal_seconds'] / usage['seconds']:.2f},"
+                  f" echo p50/p99 {echo.worst_p50_us}/{echo.worst_p99_us} us", flush=True)
 
     with monitored_cluster.start_monitored_cluster(options) as cluster:
         report = harness.run_benchmark([

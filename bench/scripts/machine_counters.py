@@ -1,6 +1,7 @@
 """Reads the kernel's counters of threads, disks and the network."""
 
 import os
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
@@ -44,10 +45,29 @@ def read_core_counters(cores: Iterable[int]) -> Counters:
     return defaultdict(float, idle_seconds=idle_ticks / TICKS_PER_SECOND)
 
 
+def read_steal_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
+
+
+def measure_peak_steal(end_time: float) -> tuple[float, float]:
+    """Waits until the monotonic end_time. Returns the most stolen cores in a second, and its start.
+
+    A burst that fails requests can be too short to show in the mean, or in a control's p99.
+    """
+    peak = (0.0, time.monotonic())
+    while (start_time := time.monotonic()) + 1 <= end_time:
+        steal_seconds = read_steal_seconds()
+        time.sleep(1)
+        peak = max(peak, ((read_steal_seconds() - steal_seconds) / (time.monotonic() - start_time),
+                          start_time))
+    time.sleep(max(end_time - time.monotonic(), 0))
+    return peak
+
+
 def read_machine_counters(directory: Path) -> Counters:
     """Returns steal_seconds, packets, and disk_bytes for the device of directory, if it has one."""
     counters: Counters = defaultdict(float)
-    counters["steal_seconds"] = int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
+    counters["steal_seconds"] = read_steal_seconds()
     lines = Path("/proc/net/snmp").read_text().splitlines()
     for protocol, name in (("Tcp:", "OutSegs"), ("Udp:", "OutDatagrams")):
         names, values = (line.split() for line in lines if line.startswith(protocol))

@@ -32,13 +32,6 @@ class Run:
     def scale_count(self, count: int) -> int:
         return max(round(count * self.scale), 1)
 
-    def import_package(self) -> Any:
-        os.environ["TANDEMKV_LIBRARY"] = str(
-            self.cluster.options.bin_directory.parent / "lib" / "libtandemkv.so")
-        if "tandemkv" not in sys.modules:
-            sys.path.insert(0, str(harness.REPOSITORY_DIRECTORY / "clients" / "python"))
-        return __import__("tandemkv")
-
 
 def run_threads(thread_count: int, function: Callable[[int], object]) -> None:
     with ThreadPoolExecutor(thread_count) as executor:
@@ -47,7 +40,7 @@ def run_threads(thread_count: int, function: Callable[[int], object]) -> None:
 
 def execute_in_new_client(run: Run, requests: list[Any]) -> Any:
     """Repeats each request until it succeeds, and returns the last reply."""
-    package = run.import_package()
+    package = run.cluster.import_python_client()
     deadline = time.monotonic() + TIMEOUT_SECONDS
     with package.Client(run.cluster.get_config_path(), default_timeout=TIMEOUT_SECONDS) as client:
         session = client.open_session()
@@ -65,14 +58,14 @@ def execute_in_new_client(run: Run, requests: list[Any]) -> Any:
 
 def write_large_values(run: Run) -> None:
     """300 clients write 8 MiB at once."""
-    make_request = run.import_package().Request
+    make_request = run.cluster.import_python_client().Request
     run_threads(run.scale_count(300), lambda index: execute_in_new_client(
         run, [make_request().set_field(f"save:{index % 64}", "data", LARGE_VALUE)]))
 
 
 def read_large_values(run: Run) -> None:
     """300 clients read 8 MiB at once, from more records than the cache of 512 MiB nodes holds."""
-    make_request = run.import_package().Request
+    make_request = run.cluster.import_python_client().Request
     record_count = run.scale_count(64)
     execute_in_new_client(run, [make_request().set_field(f"save:{index}", "data", LARGE_VALUE)
                                 for index in range(record_count)])
@@ -87,17 +80,18 @@ def read_large_values(run: Run) -> None:
 
 def store_large_results(run: Run) -> None:
     """300 clients each write and read 1 MiB in one request."""
-    make_request = run.import_package().Request
+    make_request = run.cluster.import_python_client().Request
     run_threads(run.scale_count(300), lambda index: execute_in_new_client(
         run, [make_request().set_field(f"login:{index}", "data", LARGE_VALUE[:MEBIBYTE])
               .get_field(f"login:{index}", "data")]))
 
 
 def run_short_clients(run: Run, keys: list[str], client_count: int) -> None:
-    requests = [run.import_package().Request("causal").set_field(key, "x", 1) for key in keys]
+    package = run.cluster.import_python_client()
+    requests = [package.Request("causal").set_field(key, "x", 1) for key in keys]
     for _ in range(client_count):
-        with run.import_package().Client(run.cluster.get_config_path(),
-                                         default_timeout=TIMEOUT_SECONDS) as client:
+        with package.Client(run.cluster.get_config_path(),
+                            default_timeout=TIMEOUT_SECONDS) as client:
             for request in requests:
                 client.open_session().execute_request(request)
 

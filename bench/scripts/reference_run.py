@@ -21,7 +21,7 @@ import disk_control
 import echo_control
 import harness
 import monitored_cluster
-from machine_counters import Counters, subtract_counters
+from machine_counters import Counters, measure_peak_steal, subtract_counters
 
 TOTAL_MEMORY_GIBIBYTES = 80
 MIN_FULL_RUN_SECONDS = 180
@@ -147,8 +147,10 @@ def count_checkpoints(usage: Counters) -> float:
 
 
 def format_machine(report: harness.Report, usage: Counters) -> str:
-    return (f"steal {usage['steal_seconds'] / usage['seconds']:.2f} cores;"
-            f" generator {report['client_cpu_seconds'] / report['duration_seconds']:.1f} cores,"
+    return (f"steal {usage['steal_seconds'] / usage['seconds']:.2f} cores"
+            + (f", peak {usage['peak_steal_cores']:.2f}@{usage['peak_steal_offset_seconds']:.0f}s"
+               if "peak_steal_cores" in usage else "")
+            + f"; generator {report['client_cpu_seconds'] / report['duration_seconds']:.1f} cores,"
             f" delay p99 {report['generator_delay_p99_us']} us"
             + (f"; echo p99 {usage['echo_p99_us']:.0f} us" if "echo_p99_us" in usage else ""))
 
@@ -230,8 +232,11 @@ def run_workload(cluster: harness.LocalCluster, server_cores: list[int], max_rat
         with (start_echo_control(options, free_cores, seconds) if options.echo_rate
               else contextlib.nullcontext()) as echo_load:
             record_profile(options, server_cores, seconds)
-            time.sleep(max(samples[0]["seconds"] + seconds - time.monotonic(), 0))
+            peak_steal_cores, peak_time = measure_peak_steal(samples[0]["seconds"] + seconds)
             samples.append(monitored_cluster.read_counters(cluster, server_cores))
+            if not options.profile:  # Its recording has taken the window.
+                samples[1]["peak_steal_cores"] = peak_steal_cores
+                samples[1]["peak_steal_offset_seconds"] = peak_time - samples[0]["seconds"]
             if echo_load:
                 echo = echo_load.wait_for_result()
                 samples[1]["echo_p99_us"] = echo.worst_p99_us

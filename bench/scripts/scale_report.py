@@ -19,6 +19,7 @@ STEP_EVENTS = ("serve", "created", "load", "loaded", "run", "schedule", "audited
 COUNTER_PREFIXES = ("elections_total", "leadership_transfers_total", "tls_handshakes_total",
                     "refused_requests_total", "fast_path_verdicts_total", "lock_timeouts_total",
                     "datagram_retransmitted", "datagram_dropped", "datagram_moves")
+REPORTED_STEPS = ("purchase.0", "trade.1", "change_player.1")
 TIMEOUT_SECONDS = 2  # Of the workloads' requests.
 MAX_ROW_COUNT = 6
 
@@ -249,9 +250,30 @@ def print_failures(machines: list[MachineLog], schedule: dict) -> None:
             print_row(phase, "", f"{sum(row.count for row in remaining):,}", "others", "", "", "")
 
 
+def read_generator_reports(machines: list[MachineLog]) -> list[tuple[MachineLog, dict]]:
+    return [(machine, json.loads(text)) for machine in machines if machine.role == "generator"
+            and (text := (machine.directory / "run.out").read_text())]
+
+
+def print_outages(machines: list[MachineLog], schedule: dict) -> None:
+    """Each generator reports only its longest outage of each shard."""
+    times = schedule["times"]
+    outages: defaultdict[int, defaultdict[int, list[float]]] = defaultdict(
+        lambda: defaultdict(list))
+    for _, report in read_generator_reports(machines):
+        for shard, start_seconds, duration_ms in report["outages"]:
+            phase_index = bisect.bisect_right(times[1:-1], times[0] + start_seconds)
+            outages[phase_index][shard].append(duration_ms)
+    print_heading("Phase", "Shard with an outage", "Generators that saw it",
+                  "Duration, ms: 50%; 90%; longest")
+    for phase_index, shards in sorted(outages.items()):
+        for shard in sorted(shards, key=lambda shard: -sum(shards[shard]))[:MAX_ROW_COUNT]:
+            print_row(schedule["phases"][phase_index], shard, len(shards[shard]),
+                      format_spread(shards[shard]))
+
+
 def print_lateness(machines: list[MachineLog], window: Window) -> None:
-    reports = [(machine, json.loads(text)) for machine in machines if machine.role == "generator"
-               and (text := (machine.directory / "run.out").read_text())]
+    reports = read_generator_reports(machines)
     reports.sort(key=lambda item: -item[1]["generator_delay_p99_us"])
     print_heading("Latest generators (busy %; stolen %; pause, ms)", "Own delay p99, ms",
                   "Causal p99, ms", "Failed")
@@ -262,22 +284,22 @@ def print_lateness(machines: list[MachineLog], window: Window) -> None:
 
 def print_latencies(directory: Path, phases: list[str]) -> None:
     report = read_json_files(directory, "report")[0]
-    print_heading("Phase", "Players' causal p50; p99, ms", "Strong",
+    print_heading("Phase", "Players' causal p50; p99, ms", "Strong", *REPORTED_STEPS,
                   "Median probe p50; p80; p99", "Failed, of all operations")
     for phase in phases:
         probes = read_json_files(directory, f"probe-{phase}")
-        groups = report["phases"][phase]
+        groups, steps = report["phases"][phase], report["phase_steps"][phase]
         rows = [group[path] for group in groups.values() for path in ("causal", "strong")
                 if path in group]
         print_row(phase, format_latencies(groups["players"]["causal"]),
                   format_latencies(groups["players"]["strong"]),
+                  *(format_latencies(steps[name]) if name in steps else ""
+                    for name in REPORTED_STEPS),
                   "; ".join(f"{get_percentile([probe[name] for probe in probes], 50) / 1000:.1f}"
                             for name in ("p50_us", "p80_us", "p99_us") if probes),
                   f"{sum(row['failed_count'] for row in rows):,} of "
                   f"{sum(row['count'] for row in rows):,}")
     print()
-    for step in sorted(report["steps"].keys() & {"purchase.0", "trade.1", "change_player.1"}):
-        print(f"{step} p50; p99, ms: {format_latencies(report['steps'][step])}")
     for name in ("fast_path_ratio", "conflict_free_fast_path_ratio", "max_unavailable_ms",
                  "late_worker_count", "audit_scope",
                  "violation_count"):
@@ -306,6 +328,7 @@ def main() -> None:
     print_usage(machines, windows)
     print_counters(machines, windows)
     print_failures(machines, schedule)
+    print_outages(machines, schedule)
     print_lateness(machines, (times[0], times[-1]))
     print_latencies(directory, schedule["phases"])
 

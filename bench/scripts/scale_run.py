@@ -15,7 +15,8 @@ import re
 import subprocess
 import time
 import tomllib
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -32,7 +33,9 @@ METRICS_PORT_OFFSET = 100
 MAX_POLLS_PER_SECOND = 100
 WAIT_TIMEOUT_SECONDS = 1800
 ROLES = ("server", "generator", "observer")
-OMITTED_REPORT_MEMBERS = ("timeline", "shards", "resources", "steps", "paths", "phases")
+OMITTED_REPORT_MEMBERS = ("timeline", "shards", "resources", "steps", "paths", "phases",
+                          "phase_steps")
+MIN_LISTED_OUTAGE_MS = 250
 
 
 def read_workload(name: str) -> dict:
@@ -292,21 +295,50 @@ def count_failures(path: Path) -> dict[str, list]:
 
 
 def shorten_report(path: Path) -> None:
-    """The observer has the merged report, so a generator keeps only its totals."""
+    """The observer has the merged report, so a generator keeps only its totals and outages.
+
+    An outage has the shard, the start in seconds and the duration in ms.
+    """
     report = json.loads(path.read_text())
+    report["outages"] = [
+        [shard, round(row["max_unavailable_start_seconds"], 2), round(row["max_unavailable_ms"])]
+        for shard, row in enumerate(report["shards"])
+        if row["max_unavailable_ms"] >= MIN_LISTED_OUTAGE_MS]
     path.write_text(json.dumps(
         {name: value for name, value in report.items() if name not in OMITTED_REPORT_MEMBERS}))
 
 
+def omit_redundant_flushes(events: list[dict]) -> Iterator[dict]:
+    """Takes one session's events. Omits each successful flush that has no request to confirm.
+
+    A history of some shards has a flush for every strong request to the other shards.
+    """
+    requests: defaultdict[int, list[dict]] = defaultdict(list)
+    for event in events:
+        requests[event.get("request", 0)].append(event)
+    is_flushed = True
+    for _, group in sorted(requests.items()):
+        is_successful_flush = {event["type"] for event in group} == {"invoke", "complete"} and all(
+            not event.get("operations") and event.get("status", "ok") == "ok" for event in group)
+        if not (is_successful_flush and is_flushed):
+            yield from group
+        is_flushed = is_successful_flush
+
+
 def compress_history(input_path: Path, output_path: Path) -> None:
-    """Omits the sessions whose only request is the final flush."""
-    lines = input_path.read_text().splitlines(keepends=True)
-    events = [json.loads(line) for line in lines]
-    sessions = {(event["client"], event["session"]) for event in events if event.get("operations")}
+    """Omits the sessions that have no request to the recorded shard, and redundant flushes."""
+    sessions: defaultdict[tuple[int, int], list[dict]] = defaultdict(list)
+    kept_events = []
+    for event in map(json.loads, input_path.read_text().splitlines()):
+        if "session" in event:
+            sessions[event["client"], event["session"]].append(event)
+        else:
+            kept_events.append(event)
+    for events in sessions.values():
+        if any(event.get("operations") for event in events):
+            kept_events.extend(omit_redundant_flushes(events))
     with lzma.open(output_path, "wt") as output:
-        output.writelines(
-            line for line, event in zip(lines, events)
-            if "session" not in event or (event["client"], event["session"]) in sessions)
+        output.writelines(json.dumps(event, separators=(",", ":")) + "\n" for event in kept_events)
 
 
 def main() -> int:

@@ -43,6 +43,8 @@ def main() -> int:
         (row,) = report["steps"].values()
         print(f"{name}: {row['completed_ops_per_second']:.0f} of {rate}/s, p50 {row['p50_us']} us, "
               f"p99 {row['p99_us']} us, {row['failed_count']} failed", flush=True)
+        for code, error in report["errors"].items():
+            print(f"  {error['count']} {code}, such as: {error['example']}", flush=True)
     return 0
 
 

@@ -119,16 +119,24 @@ def time_parts(cluster: harness.LocalCluster, count: int, *arguments: object) ->
 
 def time_archivers(cluster: harness.LocalCluster, directory: Path, count: int, min_time: float,
                    metric_name: str) -> str:
-    """Until the first cut after min_time."""
+    """Until 99% of the bytes are copied, and until the first cut after min_time."""
     start_time, start_cpu_seconds = time.monotonic(), cluster.get_cpu_seconds()
+    progress: list[tuple[float, float]] = []
     with run_archivers(cluster, directory, count) as fetch_metrics:
-        metrics = wait_for_new_cut(fetch_metrics, min_time)
+        def record_progress() -> list[Metrics]:
+            metrics = fetch_metrics()
+            progress.append((time.monotonic() - start_time, sum_metric(metrics, metric_name)))
+            return metrics
+
+        metrics = wait_for_new_cut(record_progress, min_time)
         if sum_metric(metrics, "archive_gaps_total") > 0:
             raise RuntimeError("the backlog exceeds history_bytes")
-        return (f"{sum_metric(metrics, metric_name) / 1e6:.0f} MB in "
-                f"{time.monotonic() - start_time:.1f} s (CPU "
-                f"{sum_metric(metrics, 'cpu_seconds_total'):.1f} s, nodes' CPU "
-                f"{cluster.get_cpu_seconds() - start_cpu_seconds:.1f} s)")
+        cut_seconds, total_bytes = progress[-1]
+        copy_seconds = min(seconds for seconds, byte_count in progress
+                           if byte_count >= 0.99 * total_bytes)
+        return (f"{total_bytes / 1e6:.0f} MB in {copy_seconds:.1f} s, cut after"
+                f" {cut_seconds:.1f} s (CPU {sum_metric(metrics, 'cpu_seconds_total'):.1f} s,"
+                f" nodes' CPU {cluster.get_cpu_seconds() - start_cpu_seconds:.1f} s)")
 
 
 def time_throughput(cluster: harness.LocalCluster, command: list[object], directory: Path) -> None:
@@ -137,6 +145,8 @@ def time_throughput(cluster: harness.LocalCluster, command: list[object], direct
         wait_for_new_cut(fetch_metrics, time.time())
     print("backlog:", harness.format_summary(harness.run_benchmark(command)), flush=True)
     end_time = time.time()
+    # This completes the load's checkpoints, for which the first bases would otherwise wait.
+    cluster.run_tandemkv("shard", "compare", "--config", cluster.get_config_path())
     target_options = copy.copy(cluster.options)
     target_options.base_port += 25
     for count in (1, 4):
@@ -224,6 +234,7 @@ def main() -> int:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("stage", choices=stages)
     harness.add_cluster_options(parser)
+    parser.add_argument("--workload", default=harness.WORKLOAD_DIRECTORY / "peak_recipes.toml")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--kill-after", type=float, default=20, metavar="SECONDS",
                         help="of the measured window, in the stage standby")
@@ -235,8 +246,8 @@ def main() -> int:
     for _ in range(options.rounds):
         with (tempfile.TemporaryDirectory(dir=options.archive_directory) as directory,
               harness.start_cluster(options) as cluster):
-            command = [*cluster.get_benchmark_command(), "--workload",
-                       harness.WORKLOAD_DIRECTORY / "peak_recipes.toml", *benchmark_arguments]
+            command = [*cluster.get_benchmark_command(), "--workload", options.workload,
+                       *benchmark_arguments]
             stages[options.stage](cluster, command, Path(directory) / "archive")
     return 0
 

@@ -66,7 +66,7 @@ func (options *Options) runCallback(report *event) {
 	}
 }
 
-func (link *connection) runReport(report *event) {
+func (link *connection) runReport(report event) {
 	hasReturned := false
 	defer func() {
 		var failure []byte
@@ -75,7 +75,7 @@ func (link *connection) runReport(report *event) {
 		}
 		link.sendCommand(commandFinishReport, 0, failure)
 	}()
-	link.handleReport(report)
+	link.handleReport(&report)
 	hasReturned = true
 }
 
@@ -121,7 +121,7 @@ func (client *Client) OpenSession() *Session {
 
 // ImportSession continues the session that has exported token.
 func (client *Client) ImportSession(ctx context.Context, token string) (*Session, error) {
-	call := &PendingCall{}
+	call := newPendingCall()
 	client.link.mutex.Lock()
 	client.lastSessionID++
 	session := &Session{link: client.link, id: client.lastSessionID}

@@ -101,9 +101,8 @@ func (link *connection) sendCommand(kind commandKind, targetID uint64, data []by
 // appendCall needs mutex.
 func (link *connection) appendCall(call *PendingCall, kind commandKind, targetID uint64,
 	options, data []byte) {
-	call.done = make(chan struct{})
 	if link.isClosed {
-		call.complete(&event{failure: makeClosedError()})
+		call.failAsClosed()
 		return
 	}
 	link.lastCallID++
@@ -112,7 +111,7 @@ func (link *connection) appendCall(call *PendingCall, kind commandKind, targetID
 }
 
 func (link *connection) startCall(kind commandKind, targetID uint64, options, data []byte) *PendingCall {
-	call := &PendingCall{}
+	call := newPendingCall()
 	link.mutex.Lock()
 	link.appendCall(call, kind, targetID, options, data)
 	link.submitAndUnlock()
@@ -123,7 +122,7 @@ func (link *connection) startCall(kind commandKind, targetID uint64, options, da
 // which a thread that blocks in C would not allow.
 func (link *connection) receiveEvents(file *os.File) {
 	var data *C.char
-	var events []*event
+	var events []event
 	takeBatches := func(uintptr) bool {
 		for {
 			size := C.tandemkv_take_batch(link.id, 0, &data)
@@ -153,25 +152,41 @@ func (link *connection) receiveEvents(file *os.File) {
 }
 
 // dispatchEvents clears events, and returns true after the client's last one.
-func (link *connection) dispatchEvents(events []*event) bool {
+// It wakes the callers without the mutex, which they need for their next requests.
+func (link *connection) dispatchEvents(events []event) bool {
 	link.mutex.Lock()
-	defer link.mutex.Unlock()
+	for index := range events {
+		next := &events[index]
+		if next.kind == eventReply {
+			next.call = link.calls[next.callID]
+			delete(link.calls, next.callID)
+			next.call.storeResult(next)
+		} else if next.kind == eventClosed {
+			break
+		}
+	}
+	link.mutex.Unlock()
 	for index, next := range events {
-		events[index] = nil
+		events[index] = event{}
 		switch next.kind {
 		case eventReply:
-			link.calls[next.callID].complete(next)
-			delete(link.calls, next.callID)
+			next.call.signalCompletion()
 		case eventLostWrites, eventResolved, eventWarning:
 			go link.runReport(next)
 		case eventClosed:
-			link.isClosed = true
-			for _, call := range link.calls {
-				call.complete(&event{failure: makeClosedError()})
-			}
-			link.calls = nil
+			link.failRemainingCalls()
 			return true
 		}
 	}
 	return false
+}
+
+func (link *connection) failRemainingCalls() {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.isClosed = true
+	for _, call := range link.calls {
+		call.failAsClosed()
+	}
+	link.calls = nil
 }

@@ -49,15 +49,21 @@ func toMilliseconds(duration time.Duration) int64 {
 	return divideDuration(duration, time.Millisecond)
 }
 
-type event struct {
-	kind          eventKind
-	callID        uint64
-	sessionID     uint64
-	reply         Reply
-	failure       *Error // Nil if the code is 0.
-	message       string
-	lostWrites    []uint64
+// outcome is the result of a call. It has either reply or failure.
+type outcome struct {
+	reply         *Reply
+	failure       *Error
 	notifications []Notification
+}
+
+type event struct {
+	outcome
+	kind       eventKind
+	callID     uint64
+	sessionID  uint64
+	message    string
+	lostWrites []uint64
+	call       *PendingCall // Set by dispatchEvents.
 }
 
 // decoder reads the library's memory, so every result is a copy.
@@ -79,13 +85,18 @@ func (reader *decoder) readBytes() []byte {
 	if size < 0 {
 		return nil
 	}
-	data := append([]byte{}, reader.input[:size]...)
+	data := make([]byte, size)
+	copy(data, reader.input)
 	reader.input = reader.input[size:]
 	return data
 }
 
 func readList[Element any](reader *decoder, readElement func(*decoder) Element) []Element {
-	count := reader.readNumber()
+	return readElements(reader, reader.readNumber(), readElement)
+}
+
+func readElements[Element any](reader *decoder, count int64,
+	readElement func(*decoder) Element) []Element {
 	if count == 0 {
 		return nil
 	}
@@ -121,28 +132,44 @@ func (reader *decoder) readNotification() Notification {
 		reader.readUnsigned(), readList(reader, (*decoder).readChange)}
 }
 
-func (reader *decoder) readEvent() *event {
-	result := &event{kind: eventKind(reader.readNumber()), callID: reader.readUnsigned(),
+// readResults returns a reply with only its results. A single one shares the reply's allocation.
+func (reader *decoder) readResults() *Reply {
+	count := reader.readNumber()
+	if count != 1 {
+		return &Reply{Results: readElements(reader, count, (*decoder).readResult)}
+	}
+	storage := &struct {
+		reply   Reply
+		results [1]Result
+	}{results: [1]Result{reader.readResult()}}
+	storage.reply.Results = storage.results[:]
+	return &storage.reply
+}
+
+func (reader *decoder) readEvent() event {
+	result := event{kind: eventKind(reader.readNumber()), callID: reader.readUnsigned(),
 		sessionID: reader.readUnsigned()}
 	code := ErrorCode(reader.readNumber())
 	result.message = string(reader.readBytes())
-	result.reply = Reply{RequestNumber: reader.readUnsigned(),
-		UsedFastPath: reader.readNumber() != 0, IsRepeat: reader.readNumber() != 0}
+	requestNumber := reader.readUnsigned()
+	usedFastPath, isRepeat := reader.readNumber() != 0, reader.readNumber() != 0
 	interruptedBy, failedOperationIndex := reader.readUnsigned(), int(reader.readNumber())
 	result.lostWrites = readList(reader, (*decoder).readUnsigned)
-	result.reply.Results = readList(reader, (*decoder).readResult)
+	reply := reader.readResults()
 	result.notifications = readList(reader, (*decoder).readNotification)
-	if code != 0 {
-		result.failure = &Error{Code: code, Message: result.message,
-			RequestNumber: result.reply.RequestNumber, IsRepeat: result.reply.IsRepeat,
-			FailedOperationIndex: failedOperationIndex, InterruptedBy: interruptedBy}
+	if code == 0 {
+		reply.RequestNumber, reply.UsedFastPath, reply.IsRepeat = requestNumber, usedFastPath, isRepeat
+		result.reply = reply
+	} else {
+		result.failure = &Error{Code: code, Message: result.message, RequestNumber: requestNumber,
+			IsRepeat: isRepeat, FailedOperationIndex: failedOperationIndex, InterruptedBy: interruptedBy}
 	}
 	return result
 }
 
-func (result *event) getOutcome() (*Reply, error) {
+func (result *outcome) getOutcome() (*Reply, error) {
 	if result.failure != nil {
 		return nil, result.failure
 	}
-	return &result.reply, nil
+	return result.reply, nil
 }

@@ -1,6 +1,9 @@
 package tandemkv
 
-import "context"
+import (
+	"context"
+	"sync"
+)
 
 // Session is one causal order. Its requests run one at a time, in the order of their submission.
 type Session struct {
@@ -18,34 +21,46 @@ func (session *Session) ID() uint64 { return session.id }
 
 // Execute is Submit and Wait. ctx ends only the wait, so the request may still be applied.
 func (session *Session) Execute(ctx context.Context, request *Request) (*Reply, error) {
-	return session.Submit(request).Wait(ctx)
+	call := session.submitRequest(reusableCalls.Get().(*PendingCall), request)
+	if err := call.waitForCompletion(ctx); err != nil {
+		return nil, err // The reply still completes call, so it cannot be reused.
+	}
+	reply, err := call.deliverResult()
+	call.session, call.result = nil, outcome{}
+	reusableCalls.Put(call)
+	return reply, err
 }
 
 // Submit queues a copy of request, and does not block.
 func (session *Session) Submit(request *Request) *PendingCall {
+	return session.submitRequest(newPendingCall(), request)
+}
+
+func (session *Session) submitRequest(call *PendingCall, request *Request) *PendingCall {
 	kind := commandStrongRequest
 	if request.isCausal {
 		kind = commandCausalRequest
 	}
-	return session.startCall(kind, request.options, request.operations)
+	return session.startCall(call, kind, request.options, request.operations)
 }
 
 // FlushWrites waits until the session's earlier writes are committed.
 func (session *Session) FlushWrites(ctx context.Context) error {
-	_, err := session.startCall(commandFlush, nil, nil).Wait(ctx)
+	_, err := session.startCall(newPendingCall(), commandFlush, nil, nil).Wait(ctx)
 	return err
 }
 
 // ExportToken flushes, and returns a token with which another client continues the session.
 func (session *Session) ExportToken(ctx context.Context) (string, error) {
-	return session.startCall(commandExport, nil, nil).waitForText(ctx)
+	return session.startCall(newPendingCall(), commandExport, nil, nil).waitForText(ctx)
 }
 
 // Close frees the session. Its submitted requests still finish.
 func (session *Session) Close() { session.link.sendCommand(commandCloseSession, session.id, nil) }
 
-func (session *Session) startCall(kind commandKind, options, data []byte) *PendingCall {
-	call := &PendingCall{session: session}
+func (session *Session) startCall(call *PendingCall, kind commandKind,
+	options, data []byte) *PendingCall {
+	call.session = session
 	session.link.mutex.Lock()
 	session.lastRequestNumber++
 	call.requestNumber = session.lastRequestNumber
@@ -70,9 +85,17 @@ func (session *Session) deliverFailure(failure *Error) {
 type PendingCall struct {
 	session       *Session // Nil for a call of the client.
 	requestNumber uint64
-	done          chan struct{}
-	result        *event
+	done          chan struct{} // A reusable call's gets a value instead of being closed.
+	isReusable    bool
+	result        outcome
 }
+
+func newPendingCall() *PendingCall { return &PendingCall{done: make(chan struct{})} }
+
+// reusableCalls has the calls of Execute, which the program never sees.
+var reusableCalls = sync.Pool{New: func() any {
+	return &PendingCall{done: make(chan struct{}, 1), isReusable: true}
+}}
 
 // RequestNumber names the request in reports of lost and resolved writes.
 func (call *PendingCall) RequestNumber() uint64 { return call.requestNumber }
@@ -82,14 +105,29 @@ func (call *PendingCall) Done() <-chan struct{} { return call.done }
 
 // Wait returns the reply, an *Error, or the error of ctx. It can be called again.
 func (call *PendingCall) Wait(ctx context.Context) (*Reply, error) {
-	if err := ctx.Err(); err != nil {
+	if err := call.waitForCompletion(ctx); err != nil {
 		return nil, err
+	}
+	return call.deliverResult()
+}
+
+func (call *PendingCall) waitForCompletion(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if ctx.Done() == nil {
+		<-call.done // It is cheaper than a select.
+		return nil
 	}
 	select {
 	case <-call.done:
+		return nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
+}
+
+func (call *PendingCall) deliverResult() (*Reply, error) {
 	if failure := call.result.failure; failure != nil && failure.InterruptedBy != 0 {
 		call.session.deliverFailure(failure)
 	}
@@ -104,8 +142,8 @@ func (call *PendingCall) waitForText(ctx context.Context) (string, error) {
 	return string(reply.Results[0].Value), nil
 }
 
-// complete needs the connection's mutex.
-func (call *PendingCall) complete(result *event) {
+// storeResult needs the connection's mutex.
+func (call *PendingCall) storeResult(result *event) {
 	if failure := result.failure; failure != nil && failure.InterruptedBy != 0 &&
 		failure.InterruptedBy == failure.RequestNumber {
 		if call.session.interruptions == nil {
@@ -113,8 +151,20 @@ func (call *PendingCall) complete(result *event) {
 		}
 		call.session.interruptions[failure.RequestNumber] = result.lostWrites
 	}
-	call.result = result
-	close(call.done)
+	call.result = result.outcome
+}
+
+func (call *PendingCall) signalCompletion() {
+	if call.isReusable {
+		call.done <- struct{}{}
+	} else {
+		close(call.done)
+	}
+}
+
+func (call *PendingCall) failAsClosed() {
+	call.result.failure = makeClosedError()
+	call.signalCompletion()
 }
 
 func makeClosedError() *Error {

@@ -59,3 +59,8 @@ to 31,900 to 34,800, and `HSET` on one record from 30,200 to 34,800 to 114,000 t
 
 `tests/gateway/test_merged_writes.py`. Its tests failed without the version conditions, the conditions on the keys, the check for blocked pops, and the wait for the outcome.
 A build with the option always on passed all of `tests/gateway`, the five reproductions of writes behind a failed write, `gateway_failover` and `client_interfaces`.
+
+## Repeated at the end
+
+At `318e43f2`, with a load average of 35 and against a build of `3fa47af` with `-O1`, the six rows had speedups of 55 to 89, 22 to 36, 38 to 57, 22 to 26, 29 to 37, and 14 to 24.
+With default settings, `time_gateway.py --runs 3` had 703 `SET`/s (672 to 780) and 3,817 `GET`/s on one connection, and 18,072 (17,401 to 19,455) and 49,180 (38,168 to 63,830) on 50.

@@ -30,7 +30,7 @@ Only the chosen ones were built, so the others have no numbers.
 
 ## Measurements
 
-[gateway.md](../../docs/gateway.md#performance) has the rates. The worst gap to Redis is a script or `SPOP` on one record: over 50 times, against at most 10 elsewhere.
+[feature-figures.md](../measurement/feature-figures.md#gateway) has the rates. The worst gap to Redis is a script or `SPOP` on one record: over 50 times, against at most 10 elsewhere.
 
 | Variant, 50 connections on one record | Scripts/s with two calls | `SPOP`/s |
 |---|---|---|
@@ -71,3 +71,9 @@ django-redis's `clear` sends `FLUSHDB`. It deleted every player of a cluster wit
 | Keep hashes and reply `OK` | Rejected: a program that clears its hashes would silently keep them |
 | Mark the hashes that a gateway creates | Rejected: `HSET` would conflict with the whole record, and migrated players would have the mark |
 | Databases as key prefixes, and a refusal if database 0 has a hash | Chosen. An append-only file with `SELECT 1` also replays correctly now; its later commands had gone to database 0 |
+
+## Reasons for the rules
+
+- **G1** Equal versions prove that no write lay between two requests. A later leader may reuse an index.
+- **G2** A replay runs in another term, so it would fail where the first execution succeeded.
+- **G4** Continuous writes would fail every attempt. A lost or expired lease is harmless, since the commit still tests the versions.

@@ -61,7 +61,7 @@ After the WAL counted its waiters per connection ([batching-rule](../network/bat
 
 ### On 32 cores
 
-With a core for every thread, 16 of 23 strong cases reach 0.1.0's rate ([gateway.md](../../docs/gateway.md#performance), at 788381d). Two workloads missed in every series on a quiet machine:
+With a core for every thread, 16 of 23 strong cases reach 0.1.0's rate ([feature-figures.md](../measurement/feature-figures.md#gateway), at 788381d). Two workloads missed in every series on a quiet machine:
 `INCR` on one record from 50 connections (0.92, 0.80, 0.90), and `APPLY ID` on one record from 50 (0.91, 0.87, 0.94).
 Elsewhere `sendto` has about half of the gateway's samples, and no function of its own has 5%.
 

@@ -80,3 +80,43 @@ Yielding before a submission, to form larger batches, gave +4%, +2% and +20% in 
 A second profile, on a machine with a load average of 60 to 85, counted CPU time and context switches per request. With 1,000 sessions C++ used 1.3 to 1.6 µs, and Go 6.7 to 9.8 µs: half in Go, a third in the library and `malloc`, and no function above 5%.
 Pooling the calls of `Execute`, one allocation per reply and waking waiters outside the mutex changed that by -21% to +18% in six series. With the yield as well it was -27% to +2% in five, at 0.26 to 0.42 of the C++ rate. Neither was kept.
 With one session, Go made 6.3 voluntary context switches per request and C 2.2, for 121 µs against 47. The additional ones are in Go's runtime, whose threads sleep and wake at each request. Spinning would hide them only on loopback, and was not tried.
+
+## On an idle machine
+
+The timings above were too noisy to show a gain of a quarter. These ran on a 32-vCPU VM whose other cores had only [other benchmarks](../measurement/runs-0.4.md), with one node on two cores and tmpfs. All variants alternated, in runs of 0.8 s with 1,000 sessions.
+
+| Thousands of requests/s | Clients on 6 cores | On 3 cores |
+|---|---|---|
+| C++ | 573, 447, 422 | 475, 439, 440 |
+| Go, before | 280, 313, 262 | 271, 236, 212 |
+| **`Execute` reuses its call, one allocation per reply, and wake-ups outside the mutex (chosen)** | 347, 268, 313 | 371, 307, 284 |
+| The same, and a yield before a submission | 358, 275, 495 | 340, 321, 367 |
+| .NET, before | 293, 356, 385 | 375, 335, 350 |
+| **Calls complete outside the lock (chosen)** | 385, 366, 492 | 399, 354, 363 |
+| The same, with grouped continuations | 363, 396, 448 | 313, 358, 347 |
+| Mono, before | 97, 84, 109 | 102, 116, 97 |
+| **Calls complete outside the lock (chosen)** | 157, 92, 159 | 104, 146, 138 |
+| The same, with grouped continuations | 181, 129, 190 | 192, 145, 162 |
+| Java | 453, 400, 585 | 419, 366, 531 |
+| Node | 234, 189, 275 | 256, 157, 263 |
+
+- **Go and .NET met the target before either change**, so Go's earlier miss was the busy machine's. The changes raised the medians by 12 and 30% in Go, 8 and 4% on .NET, and 62 and 35% on Mono. The ranges overlap, except for Go on 3 cores. The three changes of Go were not timed one by one.
+- The yield may gain another 10%, but it would put a submitter behind all runnable goroutines of a busy program. It was not kept.
+- Mono's thread pool makes system calls for each continuation, and the kernel had a third of its samples. In [the prototype](grouped-continuations-prototype.patch), a few work items drain a queue of replies, and run the continuations inline.
+  That gained 15 and 17% here, and 65% on a busy machine, and still missed the target. It was rejected: a session's tasks could complete out of order, and `Task.Wait` would need a free thread of the pool.
+  Only an awaitable of the client's own, instead of `Task`, would avoid both.
+
+`time_clients.py --seconds 1` with the chosen variants, on another such VM, with 6 cores for the clients. Medians and ranges of three runs:
+
+| | C++ or C | .NET 10 | Mono | Go | Java | Node |
+|---|---|---|---|---|---|---|
+| 1,000 sessions, thousands/s | 502 (459 to 572) | 355 (325 to 370) | 143 (108 to 154) | 318 (277 to 332) | 386 (301 to 457) | 175 (168 to 202) |
+| One session, median µs | 161 (153 to 181) | 238 (231 to 258) | 268 (253 to 271) | 218 (209 to 227) | 213 (206 to 228) | 218 (205 to 250) |
+| The same on the first VM | 148 (100 to 163) | 215 (148 to 248) | 234 (230 to 245) | 225 (224 to 231) | 198 (192 to 224) | 228 (198 to 229) |
+| 1 MB, 4 sessions, requests/s | 1,063 (934 to 1,199) | 1,119 (1,046 to 1,194) | 674 (646 to 711) | 1,076 (1,054 to 1,166) | 1,146 (1,145 to 1,191) | 1,088 (1,061 to 1,251) |
+| Resident MiB after 1, 5 and 10 minutes, on a busy VM | | 68, 73, 74 | 55, 68, 80 | 21, 23, 24 | 1,281, 1,281, 1,283 | 99, 110, 121 |
+
+The memory's run had only Go's change. Mono varied between 54 and 80 MiB and Node between 99 and 121, and both were highest in the last minute, at their highest or nearly highest rates. That is under 2 bytes per request, so no object leaks per request, but ten minutes do not exclude a slow growth.
+
+**No client is within 50 µs of C.** Waking a thread is slow on an idle VM: C's latency there is three times that on a busy one. In C, the I/O thread wakes the caller. In a binding, it wakes the thread that takes the events, which wakes the caller or its scheduler.
+Running the client's event loop in the language's own poller, as `use_io_thread = false` does in C++, would remove both wake-ups.

@@ -58,3 +58,7 @@ gateway, which merges commands into one atomic request, so one may now follow an
 |---|---|
 | Mutations `L2_run_queued_requests`, `L2_ignore_failed_write` and `L2_ignore_deferred_delivery` | Each is a `loss_report` within the first 7 seeds |
 | `client_interfaces` for 60 s, before the gateway had the rule | 1,362 requests behind an interruption. The checker reported the gateway's pipelines, and no Python session |
+
+## Reasons for the rules
+
+- **L2** An application that submits without waiting cannot withdraw a request that depends on the failed one (P3).

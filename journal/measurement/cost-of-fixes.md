@@ -67,7 +67,7 @@ The checksums add about 0.5% of the samples, which fits pairs 1 and 3. In `perf 
 
 ## From `7050c8d` to 0.3.2
 
-[The main job](../../docs/performance.md#the-main-job), which uses no idempotency keys, on commit `7050c8d` and on release 0.3.2 (`39726bf`). Three alternating runs of each, on an otherwise idle VM:
+[The main job](performance-0.3.md#the-main-job), which uses no idempotency keys, on commit `7050c8d` and on release 0.3.2 (`39726bf`). Three alternating runs of each, on an otherwise idle VM:
 
 ```sh
 bench/scripts/reference_run.py --server-cores 8 --rate 200000 --duration 60
@@ -84,5 +84,5 @@ bench/scripts/reference_run.py --server-cores 8 --rate 200000 --duration 60
 | WAL syncs per second | 4,870; 3,414; 2,988 | 4,105; 1,564; 3,650 |
 | Cores that the host stole | 0; 0.39; 0.82 | 0; 0.87; 0.02 |
 
-The difference in CPU time is smaller than that between runs. Every audit passed, and no run kept the limits of the [targets](../../docs/performance.md#targets).
+The difference in CPU time is smaller than that between runs. Every audit passed, and no run kept the limits of the [targets](performance-0.3.md#targets).
 The run with failures had the most stolen time and the fewest syncs. It had no control, so it does not show that the host caused them.

@@ -41,7 +41,7 @@ Start machines, run and release them in one uninterrupted sequence.
 
 ## Kvrocks
 
-Three alternating runs of `compare_kvrocks.py` on one VM, in operations per second of the server's CPU time:
+Three alternating runs of `compare_kvrocks.py` on one VM, each server on 2 cores with 600 MiB and synced writes. The target of 2 times is **missed**. The rates are in operations per second of the server's CPU time:
 
 | | TandemKV | Kvrocks |
 |---|---|---|

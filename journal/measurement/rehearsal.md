@@ -8,7 +8,7 @@
 4. Above 256 machines, the tunnel connects on demand, and a fault can take half a minute to reach all machines. Do the steps and the timers still work, with ten machines lost? 276 machines answer this.
 5. Does a handover at 30% of stolen time, instead of 45%, move too many leaderships? Only these hosts steal that much. The tenth answers this.
 
-[docs/scale.md](../../docs/scale.md) has the figures of runs B to D and of the slice. Each is one run on other hosts, of a build that was rebased before it was merged. Together they took 215 core-hours.
+[docs/scale.md](../../docs/scale.md) has the figures of the slice, and [the last section](#the-figures-of-runs-b-d-and-c) those of runs B to D. Each is one run on other hosts, of a build that was rebased before it was merged. Together they took 215 core-hours.
 
 | Run | Question | Servers; generators | Build |
 |---|---|---|---|
@@ -65,3 +65,26 @@ Surviving 72% takes about three times the cores, which 1,000 machines with 2,048
 - **Above 256 machines,** a partition took 1.7 s to apply and 3.3 s to heal. No step failed.
 - **200 nodes on one machine** took 0.81 to 0.83 times the CPU time per operation of 0.3.3, in three alternating runs of 6 s at 6,000 operations/s, on 12 cores that they nearly filled.
   0.3.3 had taken 1.22 to 1.24 times that of 0.2.0, so the two are now about equal. 0.2.0 itself was not run again. At 15,000 operations/s both builds saturated the cores.
+
+## The figures of runs B, D and C
+
+Each column is one run, with 5,000 clients, TLS, default settings, keys and deadlines. Servers have 3 cores, and each generator process has one. The second run is of the latest build.
+
+| | 102 machines | 102 machines | 276 machines | Target |
+|---|---|---|---|---|
+| Servers and shards | 40 | 40 | 110 | 400 |
+| Accounts of 30 KB; sessions | 1 million; 200,000 | The same | 2.75 million; 550,000 | 10 million; 2 million |
+| Operations/s; steady seconds | 98,000; 90 | 98,000; 120 | 254,000; 100 | 900,000; 300 |
+| Failures in that time | 0 | 0 | **1,108** | 0 |
+| Causal p50; p99, ms | 2.8; **46** | 4.5; 59 | 2.8; 41 | 1.5; 2 times the echo |
+| Echo p50; p99, ms | 2.2; 19 | 4.5; 36 | 2.3; 22 | |
+| Keyed purchase p50, all phases, ms | **7.3** | **11** | **8.4** | 1.5 round trips and a sync of about 0.5 ms |
+| Leaders' machines that lose power | 2 | 2 | 10 | 10 |
+| Failures then, other than `rolled_back` | 0 | 0 | **16,039** | Only in a failover |
+| The same when a zone is cut off | 5 | 338 | **15,159** | Only in a failover |
+| Longest outage of a shard for one generator, s | 0.83 | **1.05** | **3.9** | 1 |
+| Players' failures beside a lag of 160,000 writes or more; beside the hot auction | 0; **449** | 0; 0 | **3,272; 12,200** | 0; 0 |
+| Completed at twice the rate, for 30 s | 99.98% | 99.95% | **99.2%** | 99.9% |
+
+On 276 machines, the failures of the steady phase, the lag and the auction were those of five generators whose hosts took 48 to 72% of their time. The others were mostly on such generators and leaders too,
+or on one server that led three shards after a failover. With servers of 2 cores and an earlier build, the failover of the hottest shard failed requests for most of a minute.

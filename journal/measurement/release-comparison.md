@@ -1,6 +1,6 @@
 # Version 0.3.0 against 0.2.0 on one machine
 
-These are all runs of the comparison in [performance.md](../../docs/performance.md), which has the commands. Latencies are p50 / p99 in ms, and CPU is in µs per operation.
+These are all runs of the comparison in [performance-0.3](performance-0.3.md), which has the commands. Latencies are p50 / p99 in ms, and CPU is in µs per operation.
 Rows are in the order of the runs. Version 0.2.0 is `bd0ad7b`. No run reported a wrong answer.
 
 ## Is the new version slower?

@@ -1,6 +1,6 @@
 # Every run on separate machines, by commit
 
-[docs/scale.md](../../docs/scale.md) keeps the latest of these, and [multi-machine.md](multi-machine.md) explains them.
+[docs/scale.md](../../docs/scale.md) has a later run, and [multi-machine.md](multi-machine.md) explains them.
 
 Results on up to 1,000 virtual machines. Each figure is one run unless it says otherwise. Each names its commit;
 all are older than the current code, and `662c2fe` is the latest.
@@ -169,9 +169,26 @@ submitted every 2 ms. Every audit passed.
 
 On 1,000 machines (`f799bae`), all of the auction's bids were answered, with a p99 of 184 ms.
 
+## The peak on 25 servers
+
+These builds predate 0.3.0, and TLS is off. Default settings on 25 servers of 2 cores with one node each, in 5 zones, and 400 shards of 5 replicas. Five generators of 8 cores
+run three clients each, and offer `peak.toml`'s 900,000 operations/s for 5 minutes. An [echo probe](../../docs/benchmark.md) on each generator
+measures the network meanwhile; its ranges are over the generators.
+
+| Build | Failed, of 270 million | Causal p50; p99, ms | Echo p50; p99, ms | Strong p50; p99, ms | Operations per server core-second |
+|---|---|---|---|---|---|
+| `63f3831`, one run | 0 | 12; 66 | 5.8 to 13; 23 to 56 | 20; 115 | 63,000 |
+| The earlier `1cd776f`, worst of three | 348,379; none in the other two | 13; 85 | 7.6 to 9.1; 29 to 54 | 25; 156 | 61,800 |
+
+The target is no failure in three runs, with a causal p50 within 1.5 times the probe's and a p99 within 2 times. It is **missed**: against the median probe, the first row has 1.5 and 2.3 times.
+In the second row, one shard completed nothing for some client for 10 s, for an unknown cause. The generators need spare CPU time: with two clients each, up to 0.15% were refused.
+
+At 450,000 operations/s, one run had a node's crash and restart and, 13 s later, the loss of a zone for 20 s. Its only failures were 106 `rolled_back`, and its longest
+outage was 0.9 s. Each node led 16 shards after the zone's return.
+
 ## The peak on 25 servers, with the batching rule
 
-The shape is in [scale.md](../../docs/scale.md#the-peak-on-25-servers), and the short runs that chose the rule are in [batching-rule](../network/batching-rule.md).
+The shape is [above](#the-peak-on-25-servers), and the short runs that chose the rule are in [batching-rule](../network/batching-rule.md).
 These are all runs of 5 minutes. Every audit passed.
 
 | Build | Clients per generator | Refused | Causal p50; p99, ms | Note |
@@ -186,7 +203,7 @@ intervals had a p99 of 160 to 210 ms. The gauge must act within 100 ms to hold t
 one from a stall of that length. It was left as it is.
 
 The restart and the loss of a zone ran twice at 450,000 operations/s. In the first run the script failed to restart the node: 467 `rolled_back`, a
-longest outage of 727 ms, and at most 28 leaders on each of 19 nodes. The second is in the manual.
+longest outage of 727 ms, and at most 28 leaders on each of 19 nodes. The second is above.
 
 ## Rehearsals of the full run on 25 machines
 

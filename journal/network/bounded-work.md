@@ -103,3 +103,12 @@ writes of 16 MiB would wait 1 s instead of 5 s. Parts of transactions and writes
 | `CommitsNothingWithOldDisksThatForgotLaterTerm` | Stricter. `V2_commit_without_answers` fails it with 5 of 5 seeds |
 | `ServesNewClientThatFirstHearsForeignNode` | As strict. `N4_trust_first_node` fails it with 5 of 5 seeds |
 | The output scenario stalls only the leader's replies, and counts all 40 | Stricter. A concurrent change had cut its stall from 1,500 to 200 ms; that is undone, and 15 seeds pass |
+
+## Reasons for the rules
+
+- **U1, U2** A sliced request must behave as if it ran at one instant.
+- **U3** A cell that is only on disk must not be read as absent.
+- **U4** An entry's size must not grow with the length of a list.
+- **U5** Replicas and backups compare the state at one log index.
+- **U6** A read must not see a part of an entry.
+- **U7** The client that sends very large requests should wait, not the others.

@@ -99,3 +99,12 @@ It became the default after it had won [on separate machines](../measurement/whe
 - `UDP_GRO`. It needs a buffer of 64 KiB for each packet of a batch, and long values are rare or move to TCP.
 - Selective acknowledgements. A window is at most 75 KB, and reordering within one flow is rare.
 - A return from TCP to a stream. A connection that has fallen back or moved stays on TCP until it ends.
+
+## Reasons for the rules
+
+- **M1, M2** R6: a copy of a refused request must not execute, also after a restart of the node.
+- **M3** The number is the nonce of a cipher, and a forged one would make all later packets look old.
+- **M4 to M6** A lost reply leaves its request unacknowledged, so the client's timer recovers both.
+- **M7** One client must not block the socket of all, and senders must back off under congestion.
+- **M8** A forged source address must not multiply traffic.
+- **M9** TCP has larger windows and costs less per byte. A new connection would look like a failure of the node.

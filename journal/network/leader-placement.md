@@ -65,7 +65,7 @@ A node that ran for 20 ms in every 100 handed over after 1.6 and 4.3 s in two ru
 
 ## Not built
 
-- A successor that is not warm yet still wins its shards, since every other replica is colder.
+- A successor that is not warm yet still wins its shards, unless a [substitute](large-failovers.md) is warm.
 - Two nodes that keep failing in turn each get leaderships back after `leader_return_delay`.
 - A shard's load ignores the size of its requests.
 - The leader's cache does not know which records are in use now, so a pass may warm old ones until it reaches its limit.
@@ -78,3 +78,7 @@ A node that ran for 20 ms in every 100 handed over after 1.6 and 4.3 s in two ru
 | 25 servers of 1 core, 10 shards | 17 verdicts in 6 minutes, each with a transfer: leaders waited 60 to 73% against 19 to 24% | Most peers led nothing, so the median was that of followers. Whoever led looked starved | The factor grows with the node's work relative to its peers'. That replaces the limit of 25 points of CPU time |
 
 Not chosen: a verdict from the queueing delay of all links. It would cover any slow machine, but also a leader whose own writes fill its uplink, where an election is no help.
+
+## Reasons for the rules
+
+- **F4** The warm successor should win, and not whoever got the last batch. In their own term the entries equal a delayed message of the leader; in a later one they could replace committed entries.

@@ -65,7 +65,7 @@ That supports the suspicion. The gap to 0.1.0 was about 0.9; that comparison was
 
 ## Against 0.2.0
 
-Two series of three alternating runs of 15 s, on two 32-vCPU VMs. The floor above is of the first, and [performance.md](../../docs/performance.md#higher-rates-and-other-shapes) has a later one.
+Two series of three alternating runs of 15 s, on two 32-vCPU VMs. The floor above is of the first, and [performance-0.3](../measurement/performance-0.3.md#higher-rates-and-other-shapes) has a later one.
 Between them, the check that moves the WAL's thread off a busy core went from once a second to ten times. It costs 0.5% of a small node, and its gain was not established.
 
 | Series | Shape | CPU, µs: 0.2.0 | Now | Causal p99, ms: 0.2.0 | Now |

@@ -21,7 +21,7 @@ at full speed beside the players' logins. Restoring one player meant reading the
 
 ## Measurements
 
-`time_backup.py` on 8-core VMs, with 3.1 GB on 3 nodes; [backup.md](../../docs/backup.md#measured) has the method and the final runs. The hosts became busy during the
+`time_backup.py` on 8-core VMs, with 3.1 GB on 3 nodes; [feature-figures.md](../measurement/feature-figures.md#backup) has the method and the final runs. The hosts became busy during the
 series, so **the rows are not an alternating comparison**, and the gain of each change by itself is not established.
 
 | Version | Backup | File | Causal p99 alone | Beside it | Restore |

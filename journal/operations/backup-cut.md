@@ -64,3 +64,9 @@ The latency beside a backup has not been measured with either cut.
 Without the marker before a request, the test of six backups under trades, with one node's commands delayed by 10 ms, failed in 3 of 3 runs.
 In one run of 80 s on five nodes with eight shards, three loops took 816 exports beside 84,307 trades, with additions and keys, and a chain of causal and strong writes.
 Nodes were killed 18 times, and 104 transfers were requested. No export failed, and each had the right sum and a prefix of the chain. That script is not in the repository.
+
+## Reasons for the rules
+
+- **E5** Such a leader may have run a request that follows another marker. A new leader's replay has no order relative to the cut.
+- **E6** The epoch follows every causal path (E1), including votes, decisions and T4's discards. The commit of a marker confirms the epoch, so later leaders exceed it (E3).
+- **E7** Causal requests would wait for a quorum. An epoch that is only proposed could reach a leader before its plan.

@@ -50,3 +50,13 @@ its compare-and-set.
   that list through every update.
 - With one replica, a foreign node elects itself, so a leader proves nothing. Such nodes compare ids with the others before they
   serve a new client. A tie, or a foreign node that runs alone, cannot be decided.
+
+## Reasons for the rules
+
+- **N1** Empty disks that formed a cluster by themselves could form a second, empty one beside the first.
+- **N2** A replaced disk must rejoin without an operator, but its empty log must not count.
+- **N3** A disk of an earlier cluster with a higher term would win elections and overwrite correct replicas.
+- **N4** Two clusters of one file differ in nothing else, and the right one may be down.
+- **N5** Disks of 0.1.0 have no id, and all must get the same one.
+- **N6** A copy of the whole cluster that is put back has the same id, but lacks writes that the sessions have seen.
+- **N7** The file may be outdated, but so may the disk.

@@ -67,3 +67,8 @@ Without the list of unconverted shards for data of 0.2.0, `test_released_data.py
 ## Tests
 
 `ClusterVersionScenario`, `AbsentMemberScenario`, the mutations `J1_*` and `J2_*`, and `tests/upgrade/`.
+
+## Reasons for the rules
+
+- **J1** An older node would abort on a new entry. One that is down may return with the older program, but not after it has reported, since its data directory then has a later format. Clients of 0.3.3 test the keys of 0.1.0 themselves, and later ones do not.
+- **J2** An older program can still start on an empty disk, or on a node that the map does not list.

@@ -78,7 +78,7 @@ Objects are immutable. `src/archive/format/archive_format.h` has the fields, in 
 | `bases/SHARD/INDEX-NONCE/PIECE` | The last key of each block | Store pairs in key order |
 | `bases/SHARD/INDEX-NONCE/index` | The last key of each piece. It is created last | The `TransactionsReply` |
 | `manifests/GROUP/NUMBER` | The epoch; each shard's `Cut` entry, its segment and its base; `strong_only_fields`; the generation and COUNT; the number of gaps | |
-| `renewals/GROUP/NUMBER`, `promotion` | A time; the id of [the standby](standby.md) | |
+| `renewals/GROUP/NUMBER` and `fences/GROUP/NUMBER`, `promotion` | A time; the id of [the standby](standby.md) | |
 | `incomplete/*` | Temporary files and probes | |
 
 Numbers after the shard or part are hexadecimal with a fixed width, and GROUP is the number divided by 4,096. So the newest object takes two listings, and each later one a read.
@@ -86,7 +86,7 @@ Sequences have no gaps, which makes a missing object certain. An index is at the
 
 ## Measurements
 
-[archive.md](../../docs/archive.md#measured) has the figures of `36c605e0` on a quiet machine.
+[feature-figures.md](../measurement/feature-figures.md#archive) has the figures of `36c605e0` on a quiet machine.
 
 | Target | Result |
 |---|---|

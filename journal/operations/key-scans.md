@@ -21,3 +21,8 @@ The scan has no rules of its own for locks, fast entries or deadlines: its uncer
 
 The first version reused the store's range read, which returns values. On 3.1 GB of accounts, 100,000 keys took 9.6 s (0.2.0: 14.5 s). With a read of keys only, they
 took 3.7 and 5.9 s. These are single runs on busy 8-core VMs.
+
+## Reasons for the rules
+
+- **K1** The store lacks recent writes and may have half of a write-back, and a lock may belong to a committed transaction that creates its record.
+- **K2** Each key is then listed exactly if a read of it, at some time during the request, could have found it. Cold records stay out of the cache.

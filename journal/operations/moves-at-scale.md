@@ -71,3 +71,7 @@ A node added clocks until no zone had more than 40%. After moves, its shard peer
 - Creation sends each node up to 32 whole maps, 1 MB at 1,000 nodes, once. Asking for versions first needs a new message to save that.
 - If a few nodes of a lost zone remain, for example beyond the third that may be marked lost, spreading over zones gives them that zone's whole share, until their disks are full. The benchmark's three-zone case ended with 657 more replicas on such a node.
 - Only a shard's leader sends a snapshot. With fewer shards than nodes, a repair uses as many senders as there are shards.
+
+## Reasons for the rules
+
+- **V14** Of competing changes only one succeeds, so hundreds of moves would take as many map versions, and far more runs of the planner.

@@ -51,3 +51,9 @@ A new leader with an old map moved its view back toward the old placement. That 
 rebuilt within 12 s, the delay included, in 204 map versions. The audit passed, the longest outage of a
 shard was 146 ms, and the only failed requests were four reports of lost causal writes. The zone got
 its share back 8 s after its restart. `status` took 79 ms there, and 51 ms for 2,000 replicas on five nodes.
+
+## Reasons for the rules
+
+- **V5** Consecutive views must have intersecting quorums, and a removal must not look like a lost disk.
+- **V9** A leader with an older map than its predecessor would undo a completed move, after which the old node may be gone.
+- **V13** The map cannot tell how far a move has got, and a deposed leader's old view can equal the placement.

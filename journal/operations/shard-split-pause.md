@@ -32,7 +32,16 @@ On a machine that was busy compiling, splits of 1.9 GB had longest requests of 2
 
 With `--accounts 30000 --move`, three nodes were added after one split of 0.96 GB. The new nodes stored 0.45 GB per half. The two old nodes that kept one half were at 0.49 GB within 25 and 75 s, at the pace of merges.
 A sole replica of 1.58 GB that gave away a quarter began to shrink after 20 s, and had 1.19 GB after 100 s.
-The space of a 7.5 GB shard was not followed to its end: the script stopped after 20 s without a change. It now waits once more.
+
+Two runs followed a shard of 7.5 GB to the end, with `--move --rate 3000 --cluster-set settings.memory_bytes=1GiB` at `a6db2276`, on a VM with a load average of 50 to 95 on 32 cores:
+
+| Stores, GB | Before | A new node | An old node that kept the child | Longest request in the split |
+|---|---|---|---|---|
+| Three replicas on tmpfs | 7.66, 7.86, 8.30 | 3.46 for the parent | 3.94 on both, within 90 and 391 s after the last move | 37 ms |
+| `--nodes 1`, on the disk | 7.69 | 3.74 for the parent | 3.67 after 390 s | 80 ms |
+
+The halves sum to 7.40 and 7.41 GB, which is the live data. The paced merges free about 11 MB/s. The third old node kept both halves and its 8.4 GB.
+The 80 ms exceed the target. That run shared its cores and its disk with builds, and had no control.
 
 The main job without a split is unchanged. In three alternating runs of 15 s (dense, 120,000 operations/s on 6 cores), `04c148e8` took 37.7, 36.9 and 37.1 µs of CPU time per operation, and `94392991` 37.3, 37.4 and 37.3.
 

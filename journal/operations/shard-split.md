@@ -103,4 +103,18 @@ A mutation that only copied the parent's verified boot id was not caught, since 
 - A split needs all replicas of its shard. Splits happen one at a time, at about two per second.
 - Replicas that share a generation read each other's bytes in scans: four times their own after 16 shards have become 64 on five nodes. The first design re-sent a replica with less than a quarter.
   That is not built, since the only existing trigger is to declare the replica damaged, which also drops its history.
-- A sole replica whose disk is put back from before a split, and vouched for, has no replica of the child, whose keys stay unavailable. Nothing repeats the entry.
+
+## Reasons for the rules
+
+- **SP1** A leader with an old map could split after the cancellation has ended, and a deposed one cannot know that its successor has split.
+- **SP2** The upper keys pause until a majority has written the shard back. A lock cannot move, since its transaction names the shard.
+- **SP3** The child then finds its cells in any later write-back of the parent.
+- **SP4** The parent may have executed a purchase whose reply was lost, and a failover can lose a pending split.
+- **SP5** A crash could otherwise lose the child, or let the parent's recovery overwrite a newer cell of the child.
+- **SP6** An old disk repeats the split, and has forgotten its votes in the child. The majority that logged the entry must keep the child's cells, and the others have lost nothing.
+- **SP7** Clients ask that node first, and a timer would prolong the pause.
+- **SP8** The child knows nothing of the parent's pending causal writes. T4 could never release a lock that names no shard. An old program's scan or backup would omit the child.
+- **SP9** They would otherwise miss the moved keys without an error.
+- **SP10** A disk that was put back from before a split had no replica of the child, and its parent executed the moved keys for clients with an old table.
+  The leader repeats the entry, since only it can resolve a lock of a moved key first. Creating the child at the vouch, without an entry, would leave that lock and the parent's range as they were.
+  The first version had only the leader's case. Its scenario showed that a split usually moves the *parent* away, whose old replica is then erased without ever leading, with the only cells of the child.

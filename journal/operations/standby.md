@@ -49,3 +49,9 @@ That holds only while the fence does, so the cut must [follow the command's star
 | Serve once the promotion is appended | A failover loses it, and then skips a complete write | `CB12_serve_before_promotion_commits` |
 | No compare-and-set | A killed applier's delayed request overwrites newer cells | `CB12_ignore_expected_state` |
 | A standby logs cuts | Its own archive would restore half of a trade | `CB12_close_cut_in_standby` |
+
+## Reasons for the rules
+
+- **CB12** A delayed request would overwrite newer cells. A standby may yet get the renewal of a record. A write that ran precedes the entry that ends the primary role, but one that follows a pending promotion would be skipped after its loss.
+- **CB13** An applier could otherwise have written beyond the cut, and a client could see half of a trade.
+- **CB14** That cut has every write that ran, and all votes of every complete transaction. An earlier fence may have been lifted.

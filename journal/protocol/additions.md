@@ -37,3 +37,7 @@ The same model gives 88,180 keyed payments/s into two records, with no `conflict
 That exceeds the rate into one record by `increment_field`, since the transaction is parallel and needs no decider. Through a relay, real processes completed [21,995/s against 26,272/s](lock-order.md#real-processes).
 
 The history checker knows no sum of an addition, so it proves little about them. `AdditionWorkload` gives each payment a bit, so that every read shows which payments it contains.
+
+## Reasons for the rules
+
+- **T11** Additions without results commute unless one overflows, so no order and no subset of the undecided ones may. Followers apply only values.

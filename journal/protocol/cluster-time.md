@@ -64,3 +64,13 @@ A client that was suspended together with the leader, or one of release 0.2.0, g
 - `scan` hid records by the caller's clock.
 - libfaketime deadlocks with mimalloc if it shifts the monotonic clock: each calls the other. Those tests preload the standard allocator.
 - Random seeds catch `X2_trust_own_clock`, the three X3 mutations and `F2_ignore_deadline` within 500 seeds. 3,000 seeds miss those of X1 and X5, which scenarios catch.
+
+## Reasons for the rules
+
+- **X1** A minority of wrong clocks must not expire records, also while other nodes are silent.
+- **X2** Counting from the upper bound and deleting at the lower bound never shortens a time to live.
+- **X3** New shared locks would otherwise keep a record alive beyond its deadline.
+- **X4** The size of an entry is bounded, and no later leader may expose a half-deleted record.
+- **X5** A replay runs at a time that no quorum has confirmed, and could shorten a time to live or revive an expired record.
+- **X6** A failover can lose a pending expiry like any pending entry.
+- **X7** A machine cannot tell that it was suspended if its clocks stood still. Heartbeats in its sockets, and the clock of a client, may be just as old.

@@ -48,3 +48,25 @@ entry may cost about 0.4 µs. The same code had to run under a deterministic sim
 
 Only the abstract of the CURP paper and a third party's summary of it could be read. Recovery follows
 the project's protocol draft, and rests on the simulator, not on the paper's text.
+
+## Reasons for the rules
+
+- **R1** A position names an entry only within its term, and an old attempt's reply may describe an entry that the new leader has discarded.
+- **R2** The request would otherwise take effect without a write that it follows (P3).
+- **R3** A retry must get the first outcome. A failed condition that was evaluated again could succeed.
+- **R5** A delayed attempt could otherwise take effect after the session's later requests.
+- **R6** Applications repeat such requests, and a new leader may replay what only witnesses hold.
+- **R7** Stored results must be freed, but a late retry by a forgotten client must not run again.
+- **C1** The reply needs no round trip to a follower. The dependency lets later requests detect a loss.
+- **C2** Another session's pending write can be lost, and only its writer would be told.
+- **C3** A completed fast write can causally precede the read through another shard, although it has not committed (P2).
+- **S1** Records are replayed in any order, so they must commute. The stamp ties them to one set of voters, whose votes collect them.
+- **S2** A replay must produce the result that the client has received, even if all pending entries are lost.
+- **S3** Every majority then has the replay threshold of copies, and no conflicting record can have as many.
+- **S4** Until then the record may be the only durable copy of an acknowledged write (P1).
+- **S5** A pending value can be lost (P4), and a deposed leader has stale values.
+- **S6** Subscribers see the log's order within a record. A replay follows the ids, which order only the writes of one client. Earlier levels lack this rule.
+- **F1** A witness that has voted must accept nothing more, or a write could complete that the winner does not know.
+- **F2** Every completed fast write reaches the threshold. A logged id would run twice, and a write without its dependency would violate P3.
+- **F3** Witnesses drop their records at the new view, so the replayed writes must commit with it. No request may overtake them.
+- **L1** The client can then list exactly the lost writes from any later leader.

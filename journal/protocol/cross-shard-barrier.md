@@ -47,3 +47,7 @@ cost the model leaves out. An application that writes in a row should keep those
 The eager flush looked almost free, since the barrier would request the same flush one round trip
 later. Under load that request often finds its entry already sent by another session's flush or by the
 batch window, and so costs no replication round. The eager flush never does.
+
+## Reasons for the rules
+
+- **R4** Shards fail over independently, so the later write could survive the loss of the earlier one (P3).

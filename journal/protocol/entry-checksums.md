@@ -21,7 +21,7 @@ The seed has the shard, term, index and kind, so an intact entry at the wrong po
 - **It put the checksum at the end.** Pending versions and large replies rely on the effects being the suffix of an entry. After the first byte it disturbs nothing, and `Entry`'s decoder skips it.
 - **It had one flag bit.** A change of that bit would make an entry look like one of cluster version 3, which has no checksum. The flag has two bits.
   A changed size can do the same: the second byte of a size looks like a kind. So a run is cut after the last entry that has passed a test. `EntryChecksumTest` changes every bit of a run.
-  A change of both flag bits passes the merge, and is found only when the entry fails to decode at its application.
+  A change of both flag bits still passed, and so did [some changed sizes](../bugs/damage/phantom-entry-in-known-run.md). Now every entry of a log has a checksum.
 - **It let the excluded replica be verified as usual.** V1 verifies a replica once the last view names its boot id. That is already true here, so the replica would count again at the next heartbeat, without the entries
   that it had acknowledged. The hard state now has the position that its log must reach first. That of the commit index would block a shard whose quorum needs this replica.
 - **It only marked a leader with a bad applied entry as diverged.** The leader also trims its log, so that a follower which it needs for a quorum gets the entry from the WAL.
@@ -52,3 +52,7 @@ Their bugs keep the tests `DamageScenario.ReplicaThatCatchesUpDuringConflictOutv
 With a snapshot as the wrong copy, all three variants of those scripts still pass on real programs.
 
 The longer entries made a [backpressure scenario](../bugs/testing/backpressure-bound-depends-on-seed.md) fail, whose bound was wrong.
+
+## Reasons for the rules
+
+- **S7** A replay makes one witness's copy the entry of all replicas, which no scrub could then find.

@@ -44,3 +44,10 @@ E2 alone has to stop a deposed leader.
   while a client needs one. Expect little gain on hundreds of nodes.
 - The pause was feared to be large. It is one round trip and one sync, for at most 2.2% of the writes
   in the 100 ms after a crash.
+
+## Reasons for the rules
+
+- **E1** The epoch carries the knowledge of an election along every causal path, without a term per shard in each request.
+- **E2** A deposed leader cannot reach that quorum, so it answers no session that follows its successor (P2).
+- **E3** The new epoch must exceed all that the old leader could have confirmed.
+- **E4** The importing client must be refused by the same deposed leaders, and cannot report the exporter's losses.

@@ -34,6 +34,7 @@ once the periodic heartbeats have confirmed a later time.
 | Count from the leader's unconfirmed time | Unsound: a suspended leader writes a key that has expired, and the purchase applies twice. Mutation `X8_count_from_unconfirmed_time` |
 | Assign without the confirmation | The same, a tick later. Mutation `X8_assign_without_confirmation` |
 | Assign every deadline later, not only those of keys | A failover lengthens locks. Mutation `X8_defer_every_deadline` |
+| A strong write skips the round, and the witnesses confirm the time | They refuse, but the suspended leader's entry commits anyway. Mutation `X7_leave_confirmation_to_witnesses`. A first form, in which it trusted the client's bound, changed nothing, since a strong request has no such field |
 | Logical time in the log alone | It stands still with the leader, so expiry is late without bound, and catching up expires new keys at once. Mutation `X7_logical_time_in_log`, in which the leader's own clock stands for it |
 
 A replay must defer the deadline even if the new leader has not heard of version 4 yet, since the
@@ -158,6 +159,46 @@ The recipes cost 1.06 to 1.09 times the CPU time, and 1.05 to 1.06 times the pac
 The remaining gap in the p99 is in every step, the causal ones too. The loops are 5% busier, and the store's batches cost 2.2 µs per operation instead of 1.4. So the recipes will miss the limits at a lower rate than `peak.toml`.
 On 50 nodes with 200 clients at 10,000/s, in one run of 10 s each on a busy machine, they cost 507 against 487 µs (1.04 times), and 10.11 against 9.19 packets (1.100 times).
 
+### Discards
+
+A profile of both workloads on five nodes showed no large item. A purchase with an untagged key takes six entries and a share of an assignment instead of one entry, and that cost is spread over hundreds of functions.
+The largest were those of kept results, with 1.5% of the loops' time: a discard follows the last use by about 100 ms, so it misses the cache on every replica.
+On 50 nodes with 400 shards, a shard has only a few writes per second, so each discard also had its own replication packets and syncs.
+
+A leader now queues discards. After 40 ms they follow its next write in one entry, whose results are prefetched together, and after 240 ms they leave alone.
+
+| On a busy machine, one run each | Before | After |
+|---|---|---|
+| 5 nodes, 50,000/s: share of kept results in the loops' profile | 1.46% | 1.00% |
+| 50 nodes, 5,000/s: packets per operation of `peak.toml`; `peak_recipes.toml` | 13.65; 15.28 (1.12 times) | 13.63; 14.91 (1.09 times), with delays of 62 and 500 ms |
+
+The CPU time of equal runs varied by 20% there, so it shows nothing. Delays of an eighth of `lock_timeout` and of one kept large results too long, which two scenarios noticed.
+
+| Not built | Estimate |
+|---|---|
+| `ReadTime` accompanies another request | A renewal takes four packets, since its answer waits for heartbeats. Two fewer are 0.5% of the packets at 120,000 operations/s from 2,000 clients |
+| A longer `max_discard_delay` in the client | At most 0.7% of the packets on 50 nodes |
+| An assignment waits for the next write | It would break the 200 ms that the guarantees state |
+
+### The final figures
+
+All at `3b915b50`, in an ordinary build, on 8 cores of a VM that also ran builds and tests, with the data on tmpfs.
+
+`time_round_trips.py`, medians of 50 requests: 1.06 round trips for a purchase without a key, 1.05 to 1.06 for the four keyed requests, and 1.04 to 1.05 for the three causal ones.
+On a record with a deadline, a strong read takes 2.07 and a strong write 3.10, as does a login.
+
+`reference_run.py --quick --shape dense`, three alternating pairs of `peak.toml` and `peak_recipes.toml`:
+
+| Options | CPU, µs/operation | Packets/operation | Conflict-free fast path of the recipes |
+|---|---|---|---|
+| `--server-cores 5 --rate 50000` | 56.6 and 61.0; 54.1 and 58.0; 55.0 and 55.1 | 2.88 and 3.07 in each, within 0.01 | 99.0; 98.3; 99.3% |
+| `--nodes 50 --shards 400 --set=client_count=200 --sessions=20000 --server-cores 7 --rate 5000 --duration 12` | 931 and 1,057; 1,023 and 1,031; 1,048 and 917 | 13.65 and 14.90; 13.69 and 14.94; 13.72 and 15.09 | 86.7; 89.1; 96.4% |
+| `--server-cores 5 --rate 40000 --kill-node 5`, only the recipes, just before that commit | | | 91.4; 91.1; 93.3% |
+
+On 50 nodes the CPU time varies more between runs than the limit of 1.1 allows, so it shows neither a miss nor a pass. `peak.toml` had a fast share of 97% there.
+A keyed purchase needs two fast parts, and a witness that waits for a core loses against the commit. That is the probable cause of the two low shares, and was not isolated.
+While the host stole 4.4 cores, even five nodes had only 67%.
+
 ## Keys at volume
 
 A new key was a cache miss, so it went to a store thread, where the tables' filters ruled it out.
@@ -192,3 +233,8 @@ on average. A day of 36,000 keys a second is 3.1 billion keys, or about 470 GB p
 Five nodes on 8 cores, which each hold every shard, took 36,000 new keys a second with no failure. With a lifetime of 20 s they expired 1.62
 million keys in a run of 70 s, but refused 7% of the requests. That is 200 times the keys
 per machine of the deployment. [key-expiry-at-volume](key-expiry-at-volume.md) has the cause.
+
+## Reasons for the rules
+
+- **X8** Witnesses and replays then need no clock. Without the confirmation, a suspended leader would write a key that has already expired.
+- **X9** A client's clock is the only other one that costs no message. It can only cause a round, so a wrong one alone changes no answer.

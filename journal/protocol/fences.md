@@ -49,3 +49,8 @@ Three further upgrades, of three nodes on a busy machine, had no failure in abou
 A command that has not been answered is not given up: it can be on its way to a gateway, or that gateway repeats it. This includes the earlier send behind
 "not executed, but an earlier send may have been applied". Only a repeat with the idempotency key settles those.
 Gateways and commands of 0.3.3 send no index, so no fence applies to them.
+
+## Reasons for the rules
+
+- **R10** Only its sender knows the id of an indeterminate write, and that may be unreachable. A fence stops the write without the id. A write that ran precedes the fence in the log, so F2 skips no complete one.
+- **R11** A client may know the index of an earlier fence. Continuous fences would starve the writes, and one before a replay would discard complete writes.

@@ -73,3 +73,12 @@ keys, which was about the release's. No command failed. These were single 3 s ru
 - The simulator's final check first repeated an order and read its records as one step. With a reply
   queue of two, the repeat's prepare and abort filled the queue and the read was refused every time.
   The refusal is correct, so the check now retries the read alone.
+
+## Reasons for the rules
+
+- **I1** The key and the effects commit in one decision, with any keys and any shard count. Which votes arrive, and in which order, must not decide the answer.
+- **I2** A repeat from another client needs the whole outcome.
+- **I3** A repeat would otherwise report a false condition for a request that was applied.
+- **I4** The same holds for a conflict or an outage that only the repeat meets.
+- **I5** A contended record must be the decider, and a parallel transaction has none. No part knows the size of the whole outcome before the commit.
+- **I6** The name of an old record depends on its request's first key, so a repeat cannot test it.

@@ -67,3 +67,24 @@ So five loops carry that rate without a refusal, but far outside the latency lim
 The WAL stayed at 1,133 to 1,153 MiB. The 3.6 million live keys take 138 bytes each, so a day of 36,000 a second takes 430 GB per copy.
 Loads are 5% of the keys, and were 4% before any expired, so nearly all are new keys that a filter did not rule out.
 The latency ends where it began. Other builds and tests shared the cores, with a load average of up to 85 on 32, so neither its level nor its rise in the middle says anything about the store.
+
+## With an echo control
+
+The script now runs an echo server on the nodes' cores. Two more runs, with `--shards 40 --temporary-directory /dev/shm --wal-delay-us 250 --cluster-set settings.memory_bytes=512MiB`, beside builds with a load average of up to 100 on 32 cores. No request failed.
+
+| Minute | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 | 18 | 20 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| **10,000 keys/s on 8 cores, `3b915b50`:** memory, MiB | 163 | 168 | 184 | 195 | 194 | 196 | 195 | 196 | 198 | 197 |
+| Store, MiB | 142 | 247 | 415 | 424 | 401 | 402 | 406 | 398 | 404 | 397 |
+| Cores | 3.0 | 3.1 | 3.2 | 3.6 | 3.0 | 2.6 | 2.8 | 3.0 | 3.1 | 2.9 |
+| Median p50, ms | 3.1 | 3.3 | 3.1 | 3.3 | 1.5 | 1.2 | 1.4 | 1.7 | 1.9 | 1.9 |
+| Median p99, ms | 10 | 10 | 10 | 11 | 5.1 | 3.1 | 4.1 | 5.1 | 5.6 | 6.1 |
+| Echo p50, µs | 169 | 169 | 159 | 183 | 118 | 91 | 98 | 122 | 131 | 122 |
+| **6,000 keys/s on 5 cores, `a6db2276`:** memory, MiB | 156 | 169 | 173 | 185 | 183 | 187 | 187 | 188 | 189 | 190 |
+| Store, MiB | 81 | 172 | 219 | 278 | 261 | 259 | 264 | 262 | 267 | 263 |
+| Median p50, ms | 1.5 | 1.4 | 1.3 | 1.4 | 1.4 | 1.5 | 1.8 | 1.8 | 1.8 | 3.3 |
+| Median p99, ms | 5.6 | 5.1 | 4.6 | 5.1 | 5.6 | 5.6 | 8.2 | 7.2 | 7.2 | 12 |
+| Echo p99, ms | 3.7 | 2.6 | 3.2 | 2.4 | 3.2 | 7.4 | 5.1 | 3.7 | 4.4 | 21 |
+
+Latency fell in one run and rose in the other, each time with the echo's, and the start of expiry at minute 5 shows in neither. The host stole 3.2 cores in the last period of the second. No run had an idle machine.
+The first run's 3 million live keys take 140 bytes each, and the second's 1.8 million 153.

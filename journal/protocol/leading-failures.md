@@ -35,3 +35,7 @@ A loser that meets the winner's lock, or follows another claim within the batch 
 
 `LeadingFailureScenario` asserts 1.2 round trips for a key on each of the three shards.
 Dense shape with datagrams on tmpfs, 110,000 operations/s, one run each on a busy machine: the fast share of `claim_drop` rose from 23.1% to 75.1%, against 77.4% without keys, and the packets per operation fell from 3.26 to 3.21.
+
+## Reasons for the rules
+
+- **I7** The loser of a contested claim then takes one round trip. No other vote can change such a failure (T8), and the key's lock excludes I3's case. A late prepare would get its lock after the failure was discarded.

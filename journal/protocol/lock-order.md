@@ -82,8 +82,87 @@ An idle VM of 32 cores settled both, with runs of 4 s at `9885cde2` and `a73e617
 | `pay_two`, 380/s | 389, with no failure and a p50 of 381 ms | |
 | `pay_two`, 450/s | 419, with 181 failures | |
 
-So `pay_two` exceeds 333/s, and `add_two` reaches at least 0.6 of the highest measured rate of `pay_one`. The cause of the 28 failures is not known, since the script prints no error codes.
+So `pay_two` exceeds 333/s, and `add_two` reaches at least 0.6 of the highest measured rate of `pay_one`. The next section has the probable cause of the 28 failures, whose error codes the script did not print.
 An overloaded run understates the capacity: `pay_one` completes 40,000/s, but only 16,180 when 100,000 are offered. The low figures above therefore show no regression.
+
+## A chain of aborts
+
+All model runs above had players without pauses, whose payments reach the queue long before their turn. With `--think-time-us 1500000`, which offers 333/s at random times, only 215/s completed, and some ended in `conflict`.
+A trace showed phases of 4 s in which every payment aborted once, at 125/s, between phases at 394/s:
+
+1. The first of the bank's queue is notified (T12), and its other part locks the treasury.
+2. An older payment arrives, since the clients' estimates of the time differ. It passes the first, locks the bank, and wounds it at the treasury.
+3. The victim's retry is older than the payment that has been notified meanwhile, and passes that in turn.
+
+A run with one client did not start that chain. Now a leading prepare that would pass a notified one waits for its end instead. It holds no lock, so that wait is in no cycle, and it is the first afterwards, so it cannot starve.
+Ranking the notified prepare before all other waiters was not built: a part that holds locks would then wait for a younger one without wounding it, and a plain write would lose its precedence.
+
+| `tandemkv-contention-model` | Before: rate; p99 | After |
+|---|---|---|
+| `pay_two` at 333/s for 14 s, three seeds | 215 to 216/s; 1.74 s; 2 `conflict` each | 332/s; 41 to 47 ms; none |
+| The same with 100 clients | 214/s; 1.3 s | 331/s; 41 ms |
+| `pay_two` without pauses | 394/s | 394/s |
+| `pay_guilds` at 500/s | 492/s; 45 ms | 496/s; 26 ms |
+| `trade`, 100 players | 3,677/s; 107 ms | 3,967/s; 104 ms |
+| `subset`, 100 players: two records; three | 691/s; 327/s | 790/s; 381/s |
+
+At 90% of the capacity, seven combinations of round trips from 0.2 to 5 ms and syncs from 0.05 to 3 ms had no failure.
+
+On real processes beside other load, with 340/s for 6 s, three alternating runs had 253, 223 and 0 failures before, and 64, 2 and 0 after. A loaded machine serves only about 325/s, so its queue still grows.
+On 10 free cores, at `70e1f887`, 333/s had no failure in 8 s, with a p50 of 45 ms, and 360/s had two. The script's completed rate counts a request at its arrival, so above the capacity it overstates that.
+
+## The auction against 0.3.3
+
+`shared_records.py auction=RATE`, with each version's own programs, alternating. Apart from the first row, the 8 cores were shared with builds, and `3b915b50` ran for 2 to 5 s.
+
+| Load | `3fa47af` | 0.4.0 |
+|---|---|---|
+| 500 players, 100,000/s offered, on 10 free cores, one pair | 50,039/s | 34,698/s |
+| 60,000/s offered, eight pairs: median completions per 100 ms, as a rate | 23,000 to 46,000/s; median 36,600 | 18,000 to 40,000/s; median 34,300. Lower in six pairs |
+| 40,000/s, two pairs | No failure; p50 83 and 160 ms | No failure; p50 160 and 233 ms |
+| 30,000/s under `perf`, one pair | No failure | 4,274 failures |
+| 20,000 players and two generator threads, 130,000/s offered, five pairs | 60,000 to 87,000/s | 56,000 to 67,000/s: 6 to 26% less |
+| The same at 50,000/s, three pairs: cores of the nodes | 3.11, 3.14, 3.37 | 3.38, 3.57, 3.50 |
+
+So an overloaded auction loses more than the 10% allowed, and **the cause is not known**. Below the capacity, a bid costs the nodes 9% more CPU time at 50,000/s, and the same at 25,000/s.
+The locks are not it: the model still has 77,410/s. Nor is the client's batching, since `--batch-interval-us=0` gained nothing. The lock table's index looked new in the profile, but 0.3.3 spends as much there under other symbols.
+Entry checksums take about 1%. With 20,000 players the generator's threads were saturated too.
+
+### A second series
+
+It compared `c8ae7bdb` with `3fa47af`, both at `-O2` and with the same relay, in runs of 3 s with 500 players. Its 12 cores were shared with builds, at a load average of 70 to 130 on 32 cores.
+The relay waited for a core for up to 61% of the time, and 0.3.3 alone ranged from 8,584 to 30,509 bids/s. **The series neither confirms nor refutes the loss, and did not find its cause.**
+
+| Offered rate and setting | Bids/s of `3fa47af` | Of 0.4.0, in the same order |
+|---|---|---|
+| 100,000/s, alternating | 21,022; 14,986 | 21,623; 21,984 |
+| The same with `nice -n -15`, which did not end the waits for a core | 30,509; 13,361; 16,058 | 33,938; 13,733; 11,614 |
+| Those runs with the generator of 0.3.3 | | 13,921; 9,359; 13,280, and 14,184 without `nice` |
+| 100,000/s, both versions at once | 18,427; 10,212; 10,531 | 16,772; 13,744; 6,352 |
+| The same with `--spin-us=0` | 10,080; 8,584 | 10,665; 8,870 |
+| 100,000/s with `--spin-us=0 --threads=3`, alternating | 13,314; 14,309; 12,092 | 15,550; 10,644; 12,485 |
+| 100,000/s under `perf`, with and without spinning | 12,735; 11,002 | 11,639; 9,847 |
+| 100,000/s with `datagram_clients = false`. The relay forwards only TCP in any case | | 15,656 |
+| 20,000/s at a round trip of 20 ms, both versions at once | 4,226; 4,555; 4,673 | 4,187; 4,627; 4,618 |
+| The same with a `pacing_interval` of 0 | 5,134 | 5,221 |
+| 10,000 and 20,000/s, alternating | No failure; p50 38 and 15 ms | No failure; p50 40 and 26 ms |
+| 20,000, 25,000, 30,000 and 40,000/s, both versions at once, with failures in all | 19,945; 22,164; 15,616; 15,573 | 19,095; 21,366; 11,176; 13,759 |
+
+- In the 15 pairs at 100,000/s, 0.4.0 reached 0.60 to 1.47 times the rate of 0.3.3, with a median of 1.03. It was lower in all four pairs of the last row.
+- At 20 ms, where the round trips dominate, the versions are within 2%. So a bid needs no more round trips than before.
+- At 100,000/s, the single generator thread is saturated in both versions, even without spinning: it ran or was runnable for 93 to 100% of the time, and submitted arrivals 135 to 803 ms late at the p99.
+  It also has to submit and fail the excess. Its profiles are alike: 27% in `SessionScheduler` before and 22% now, 18 and 19% in the allocator, and 11 and 10% in the kernel.
+- No thread of a node ran for more than 46% of the time at that rate, nor was it running or runnable for more than 75%. Three generator threads gained little, so on this machine the generator was not the only limit.
+- Each version's highest rate without a failure was not determined: 20,000/s passed for both alone, and failed for both at once. That search needs idle cores.
+
+Those runs all shared their machine. On an idle VM, `b5a0354f` and `3fa47af` then alternated three times, with `shared_records.py --temporary-directory /dev/shm --duration=4`. Both completed 30,000 and 50,000 bids/s without a failure. Of 100,000/s:
+
+| Generator threads | 0.3.3 | 0.4.0 | Change, % |
+|---|---|---|---|
+| Default | 52,870; 52,488; 52,450 | 51,243; 53,000; 47,394 | -3.1; +1.0; -9.6 |
+| `--threads=4` | 53,730; 53,534; 53,809 | 52,926; 53,105; 53,332 | -1.5; -0.8; -0.9 |
+
+So the large losses need a busy machine, and with more generator threads the loss is about 1%. The runs with 20,000 players were not repeated.
 
 ## What was removed, and what was not
 
@@ -104,3 +183,9 @@ T8 still inverts a condition so that the highest shard decides, which nodes of 0
 | The limit suffices against clients of 0.3.3 | The simulator agreed, but real programs did not. With 12 threads of each release naming opposite deciders on two records, the new client completed 25 transactions in 4 s and the old one 74, with 27 conflicts. The old parts never yielded, and the new ones doubled each stall. Now an old part's arrival stands for its start, and wounds work both ways: 1,406 and 1,153, with no conflict |
 | The same holds against nodes of 0.3.3 | A new client completed 23 transactions in 4 s, an old one 2,551. Without start times the client therefore keeps the order of the shards: 2,593 |
 | A named decider can always be kept | Opposite deciders then deadlock in most attempts: 1,146 transactions against 2,057 of the old client. Ignoring the name when several parts are hot gave 4,592 against 2,829 |
+
+## Reasons for the rules
+
+- **T3** The transaction may have committed already, so a reader could see only a part of it. While prepares queue (T7), every committed state has a lock. Without precedence, overlapping locks starve a request.
+- **T7** Every cycle of waits has a part that waits for an older one, and a transaction that keeps its start time becomes the oldest. Only T4 would free a lock that follows its abort.
+- **T12** The transaction holds no other lock during the long wait, and the hot locks last 1.5 round trips. With a decider they last four or more.

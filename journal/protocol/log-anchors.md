@@ -63,3 +63,7 @@ once the entries are gone. Status 0 now always means a complete selection, and t
 
 `HistoryScenario.DoesNotEndAtLogOfDeposedLeader` and `RefusesCursorOfOtherLog`, `SubscriptionScenario.FailsAtLeaderOfOtherLog`, `ElectionRuleScenario.ClientReportsRollbackIfItsTermHadOtherLeader`, and the mutations `L3_*`, `Y6_*` and `N6_ignore_boot_id`.
 The simulator's invariants forbid a repeated term, so these scenarios change the anchor. `tests/operations/test_copied_back_cluster.py` puts back real copies.
+
+## Reasons for the rules
+
+- **L3** A copy of the stopped cluster that is put back repeats terms and indexes with other entries, but under new boot ids (V1).

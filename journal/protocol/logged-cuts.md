@@ -29,3 +29,9 @@ The checker shares no code with the product beyond the format of entries, and ne
 ## Limit
 
 A cut is causal, and not one instant. Its entries are normally as far apart as the nodes' clocks, and up to two intervals after an election.
+
+## Reasons for the rules
+
+- **CB1** The epoch rises by one per interval, whatever the number of nodes. No wrong clock can make a cut inconsistent.
+- **CB2** E2 would hold causal requests after each tick while a quorum's disks stall.
+- **CB4** A replayed write's original epoch is unknown, but below the new term's (E3). A handover needs a log that stops growing.

@@ -41,3 +41,15 @@ it, and an excluded replica votes without comparing logs.
 
 Vouching for all running nodes is not the best use of them. With a write on nodes 1, 2 and 5, node 1 old and node 5 dead,
 nodes 1, 3 and 4 could elect each other. `--all` verifies a bare majority with the latest logs, which includes node 2.
+
+## Reasons for the rules
+
+- **V1** An old disk has forgotten votes and acknowledgements, and cannot tell that by itself.
+- **V2** Any two quorums must share a replica that has forgotten nothing (P1). A sole voter has none to share.
+- **V3** Its log says nothing about what it has acknowledged, and it may have been the only voter to know that a view is over.
+- **V4** A process crash then costs no verification, since the marker cannot be older than the disk.
+- **V7** An operator cannot see which disk is old, but its peers often can.
+- **V8** Such a quorum would serve the state from before the replicas moved.
+- **V10** A marker proves only that the disk is the last one of its machine. The node may have run on another since.
+- **V11** The marker covers only the WAL, and a snapshot is only in the store.
+- **V12** Its log may be the last copy of acknowledged writes, and the node's other shards are not affected.

@@ -70,3 +70,14 @@ The last took 0.2 to 0.3 ms longer than a fast one, since both wait for one sync
 |---|---|
 | A witness accepts once its own log has the dependency | Not built. It is safe on paper, but saves only half a round trip, and followers would hold replies |
 | The witness record carries the causal write | Not built. That write's result can rest on other sessions' pending writes, so its replay could differ (S2) |
+
+## Reasons for the rules
+
+- **T1** A yes vote and its lock must survive a failover, since the transaction may have committed. A vote that counts follows its dependency in the log (P3).
+- **T2** Durable entries decide the outcome, so no coordinator can be lost.
+- **T4** The client may crash. If a success were forgotten, another shard would abort a committed transaction. Before the decision, a shard without the lock may still get its prepare.
+- **T5** A read has no effect to repeat, and its stored results would fill the log.
+- **T6** The client and every shard derive the decision from the same durable votes. A cancellation turns a missing vote into a durable no.
+- **T8** A no vote takes no lock, so the votes are of different instants. A decider runs only while all other locks hold (T4).
+- **T9** The effects enter the log with the decision, which can follow the acknowledgement, and no later write of the record may precede them. Under release 0.3.0, such a write may have completed.
+- **T10** A part that outlasts `lock_timeout` would be cancelled in every attempt. Without renewals, a crashed client would keep its locks.

@@ -18,3 +18,7 @@ refused the cancel of T4 and the lock stayed for ever.
 Nodes can now disagree on one request, and `invalid_argument` promises that no attempt takes effect.
 So a value within 139 years of the limit gets `overloaded`, which is no final verdict. Correct clients
 stay below the limits even at a node whose clock shows 1970.
+
+## Reasons for the rules
+
+- **R8** One request with a counter near its maximum would leave no higher value for other clients.

@@ -36,3 +36,9 @@ A write pays one test of an empty map for the versions, and one comparison with 
 
 The first version had no working lock: a lock stores a simpler kind for each operation, and that replaced the test of the prefix too. Every test on real processes passed, since the lease hid it.
 `KeyPrefixScenario` found it. The tests are that scenario, with a mutation for each clause, and `tests/backup/test_selection.py`, of whose six cases five fail on release 0.3.3.
+
+## Reasons for the rules
+
+- **K3** A scan is no snapshot, and misses an item that moves to a new record. An expiry moves nothing, and no lease delays it.
+- **K4** A record that is created between the prepares of two shards could follow the rollback on one, and precede it on the other.
+- **K5** Continuous writes would fail every attempt.

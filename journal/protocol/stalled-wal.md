@@ -45,3 +45,7 @@ The target of 1.2 holds with five replicas, and is missed with four.
 
 On a disk that all nodes share, every replica stalls together, so the commit gains nothing and sometimes overtakes the fast path. On a busy machine without modelled stalls, the conflict-free share was 98.8% without hedging and 94.6% with the third option above,
 though the second run also lost three times as much to the host. The demo, on one disk with a sync p99 of 6.7 ms and through its failover, had 89.9% with the final design. The cost in CPU time was not measured alone.
+
+## Reasons for the rules
+
+- **S8** A commit needs any majority of disks, and otherwise waits for the batch window. No request should wait for one slow disk.

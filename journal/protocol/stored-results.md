@@ -26,3 +26,7 @@ The cost is at most one more small entry for each such write. It was not timed. 
   A client that is cut off for longer than that period can then be left with an `indeterminate` write for good.
 
 That check also measured 300 concurrent clients that wrote and read 1 MB each: the largest node peaked at 970 MiB of 1 GiB.
+
+## Reasons for the rules
+
+- **R9** Results in the control state would be copied by every checkpoint, on the event loop.

@@ -21,7 +21,7 @@ One run each of 8 s, on a machine with other load, at 180,000 operations/s of `p
 | In the batch window (`5898a1b`) | 2.3 ms | 5.5 ms | 4.07 | 4.09 |
 | At once (`ff7a93d`; this run used a prototype) | 0.2 ms | Below 0, in a disk stall | 4.48 | 4.07 |
 
-The second was kept: it meets the goal of one commit plus 2 ms, and a busy node batches its flushes anyway. The [final runs](../../docs/changes.md#measured) miss the goal of less CPU than polling.
+The second was kept: it meets the goal of one commit plus 2 ms, and a busy node batches its flushes anyway. The [final runs](../measurement/feature-figures.md#subscriptions) miss the goal of less CPU than polling.
 Those loops are nearly saturated and batch more under more work, so their CPU time says little about capacity. `ChangePublisher` itself had 1.5% of the servers' samples in a profile.
 
 The two loads are not the same service. With both the subscribers and the messages on Zipf 0.9, a message has about 12,400 subscribers, and a player polls five messages every 22 s.
@@ -66,3 +66,17 @@ Six runs there at 300,000/s were void: four generator threads were saturated, an
 - An unknown tag of a field was described as bytes, so the first sets were notified with their header as a value.
 - The first description of collections was checked by reading, and a second reading found three faults. A test now applies the notified changes of 12,000 random requests to a copy, and compares it with the model.
 - A cursor did not store its filter, so continuing with another prefix silently skipped writes.
+
+## Reasons for the rules
+
+- **Z1, Y1** A pending entry can be lost, and the WAL also has replaced entries.
+- **Z2, Z5** A later read must be at least as new, and see the causes of a notified write (P2).
+- **Z3** One entry has a notice per key, and a connection can fail between them. A restarted member has no earlier entries in memory.
+- **Z4** A delayed update would replace the keys of a later one.
+- **Z6** A slow subscriber must take bounded memory.
+- **Z7** The background scan finds a deadline only after a checkpoint.
+- **Z8** Its notice would otherwise wait for up to two batch windows.
+- **Y2, Y3** A snapshot skips entries on some replicas only. The one that has them may just have restarted or left a conflict.
+- **Y4** A search by time would skip a write whose stamp is early, and report no gap.
+- **Y5** An acknowledged transaction has no effects in the log before its decision, and a replay can give a write a later index.
+- **Y6** A deposed leader lacks the writes that its successor has acknowledged.

@@ -33,7 +33,7 @@ TandemKV had three nodes of 8 GiB and causal requests. Valkey had no replica or 
 Peak resident memory was 1,381 MiB, against Valkey's 766 MiB.
 
 The likely cause: the record, an estimated 900 MB, exceeds a quarter of the cache, so each checkpoint unloads it and random requests wait for several loads.
-With 20 GiB, on a larger machine, [every p99 is under 0.5 ms](../../docs/collections.md#measured). Unloading only while the cache is full was not tried: a dirty record counts whole toward the next checkpoint.
+With 20 GiB, on a larger machine, [every p99 is under 0.5 ms](../measurement/feature-figures.md#leaderboard). Unloading only while the cache is full was not tried: a dirty record counts whole toward the next checkpoint.
 
 Loading random scores, 500 per request, did not finish in 295 s; Valkey took 61 s. The leader spent 32% of its time in `CellList::find_lower_bound`, and 12% in `memcmp`.
 Ascending scores took 89 s, and TandemKV's figures are of that set.
@@ -45,3 +45,7 @@ and 2,000 elements take under 250 loads.
 
 Decoding, evaluating and applying six usual requests took 15,266 instructions before, by Cachegrind, and 15,624 after, largely through lost inlining.
 Inlining `read_prefix` and `read_header`, and building an element's name by single bytes, gives 15,083 together.
+
+## Reasons for the rules
+
+- **Q1** A rank depends on every item. S2, S5 and C3 then need only the header's versions, and no read sees half of a change to the tree.

@@ -80,3 +80,11 @@ one wrong record, with a healthy `status`. On data written and damaged in the sa
 
 Data that vanishes below the checksums, as through a memory error before a table file is written, is found only by the next scrub. A leader
 can answer from it until then.
+
+## Reasons for the rules
+
+- **D1** A failed read that counted as absence would become an answer, and spread through snapshots.
+- **D2** The old cells may be the only readable copy of some records until the new ones are complete.
+- **D3** Checksums miss damage that precedes them.
+- **D5** A backup must not rest on one replica either.
+- **D6** A crash must leave every acknowledged batch. Linux may drop the writes of a failed sync, and report success for the next.

@@ -72,3 +72,9 @@ A restart's profile was dominated by the VM's page faults, so these runs do not 
 ## Remaining cost
 
 A successor that leads has no successor of its own until the placement changes. If it then fails or shuts down, its shards wait for a buffer, and start with a cold cache.
+
+## Reasons for the rules
+
+- **A1** Effects are blind writes, so only their order matters.
+- **A2** The cache would otherwise hide the newer values in the store.
+- **A3** A leader reads only the cache and the store, which must have every committed effect.

@@ -31,3 +31,7 @@ about 20 minutes; a longer outage takes a snapshot.
 Lists with one cell per sequence number delete a cell on every append, which leaves a tombstone per
 chat message in RocksDB. A ring of slots overwrites in place, so the cache coalesces a hot channel to
 at most `capacity` cells per checkpoint. The price is a rewrite when the capacity changes.
+
+## Reasons for the rules
+
+- **V6** Cells can be written back while the shard runs, and the WAL still has every promise that the replica made.

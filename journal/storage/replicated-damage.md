@@ -92,3 +92,8 @@ Only the first fault needs no operator, so it alone is part of the simulator. Wi
 On real nodes, two stale witnesses of five made 0.3.3 replay an increment on the wrong balance. Now the increment waited through a restart of three nodes, and its client got the right result.
 
 **Tests.** `LoggedMismatchScenario`, `UnreplayedRequestScenario`, and `ConflictScenario` and `MissedConflictScenario` at both cluster versions.
+
+## Reasons for the rules
+
+- **D4** Copies of one defective replica must not outvote the intact ones. Every later leader has the entry, and a lost confirmation only makes a replica refuse more.
+- **D7** Such a write may be complete, so F2 must later give it the same result, and in the order of S6.

@@ -25,7 +25,7 @@ The data had collections, deadlines, idempotency keys, binary keys and deleted r
 | Three ways in which `standby promote` lost writes with exit status 0, or stopped both clusters | [Fixed](../bugs/backup/promotion-loses-writes-or-stops-both-clusters.md) |
 | A standby followed a second archive of its primary, and had an item twice | [Fixed](../bugs/backup/standby-mixes-two-archives.md) |
 | `archive repartition` took a COUNT above the founding shard count. The archivers exited, and no new one started | Refused |
-| After `prune --retention 0s`, a spare archiver that had paused for seconds took a deleted manifest's number for the next, and created it again. `verify` then reported missing objects until the next pruning | An archiver trusts what it has seen for 10 s, so a pruning of younger cuts now waits for that. A pause between an archiver's test and its creation can still cause it |
+| After `prune --retention 0s`, a spare archiver that had paused for seconds took a deleted manifest's number for the next, and created it again. `verify` then reported missing objects until the next pruning | An archiver trusts what it has seen for 10 s, so a pruning of younger cuts now waits for that. One that was paused between its test and its creation deletes that object again |
 | `standby status` and `fence` failed with `conflict` during a split | They try again for 10 s |
 | `purge` of a fenced cluster waited without end | Refused |
 | `archive prune` failed when two of its threads emptied one directory | Its author had already fixed it |

@@ -247,3 +247,12 @@ The second still exceeds the timeout, and passes in 830 s without it. Its profil
 
 The mutation check missed two rules. `H4_ignore_age_of_heartbeat` was masked by the clients' new backoff, so its scenario now injects the reports. `S1_accept_unverified` no longer changed the outcome of its scenario,
 for a reason that was not traced, so that now also checks the witness's verdict. `D1_send_partial_snapshot` needed 5,454 seeds: in its scenario, a scrub found the damage before any snapshot did. A new one damages a cell during the transfer.
+
+## Rare seeds of 0.4.0
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 215523 on `a6db2276` | A repeat with several idempotency keys stayed `overloaded` | The first guess was the bytes of the waiting pool. It was the count of a shard's held replies, 2 in this seed: the replies for the repeat's own prepare and abort displaced its read of a key | Replies for a request's own entry do not count, since B1 bounds them |
+| 320495 on `a6db2276` | "A key did not expire" | The key had expired. The workload of collections went on during that check, at more than the write rate of 60 KB/s. Its completions filled the tiny client tables for 60 s, so another shard refused the payment's new client id, as designed | The simulator's error. That traffic now stops after half of the timeout |
+| 1013384 on `e8085bac` | A scrub did not restore a lost cell | An earlier request split the shard during the check. The child was repaired, and the check looked at the parent | The simulator's error. The check follows the key |
+| 5055262 on `c8ae7bdb` | A shard had no leader for good | A second change of one entry undid the first in memory, so the injector counted that node as recovered, and gave a third of five replicas an old disk. The bad copy was in the WAL, and excluded the node at its restart | The simulator's error. A node with a bad entry gets no second change |

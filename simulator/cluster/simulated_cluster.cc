@@ -493,7 +493,7 @@ void SimulatedCluster::observe_node(SimulatedNode& node) {
     }
     if (!has_foreign_disk(node)) {
       const std::size_t split_count = invariants_.get_split_hashes().size();
-      report_violation(invariants_.check_node(node.get_node()));
+      report_violation(checks_logs_ ? invariants_.check_node(node.get_node()) : "");
       if (split_count < invariants_.get_split_hashes().size()) {
         inherit_loss_counts(split_count);
       }

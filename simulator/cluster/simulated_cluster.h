@@ -89,6 +89,8 @@ class SimulatedCluster {
   // Gives the running nodes a map with current_cluster_version. The others learn it from these.
   // Precondition: there is no admin service.
   void raise_cluster_version();
+  // Call before a vouch that loses committed entries.
+  void stop_log_checks() { checks_logs_ = false; }
   [[nodiscard]] ClusterVersion get_initial_cluster_version() const {
     return initial_cluster_version_;
   }
@@ -137,6 +139,7 @@ class SimulatedCluster {
   const bool vouches_for_sole_replicas_;
   const ClusterId initial_cluster_id_;
   const ClusterVersion initial_cluster_version_;
+  bool checks_logs_ = true;
   bool replaces_foreign_disks_ = false;
   bool vouches_for_disks_ = false;
   // The state loss count of each replica's disk when the replica was last verified.

@@ -37,6 +37,8 @@ class SimulatedNode {
   void begin_shutdown();
   // The node gets map in its next iteration, and again at each start.
   void set_cluster_map(const ClusterMap& map);
+  // The next start then has only the map on the disk.
+  void forget_cluster_map() { map_.version = 0; }
   // Like the admin command "create_cluster". It is lost if the process is down.
   void send_initial_map(const ClusterMap& map);
   // Precondition: has_admin_service. The change may fail, and is lost if the process is down.

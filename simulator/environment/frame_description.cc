@@ -18,6 +18,7 @@
 #include "worker/cache_warmer.h"
 #include "worker/scrub_messages.h"
 #include "worker/shard_splitter.h"
+#include "worker/succession_planner.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -85,12 +86,13 @@ class FieldPrinter {
 
   void print_field(const EntryRun& run) {
     (*this)(run.previous, run.term);
+    const ShardId shard = shard_;  // A decision names another one.
     LogIndex index = run.previous.index;
     for (Decoder decoder(run.entries); !decoder.is_at_end();) {
       std::string_view encoded_entry;
       decoder(encoded_entry);
       Entry entry;
-      if (!is_entry_intact(shard_, {run.term, index + 1}, encoded_entry) ||
+      if (!is_entry_intact(shard, {run.term, index + 1}, encoded_entry) ||
           !decode_fields(encoded_entry, entry)) {
         print_word("[bad]");
         return;
@@ -205,6 +207,8 @@ std::string describe_frame(std::string_view payload) {
       return FieldPrinter::describe_message<MissingEntries>("MissingEntries", body);
     case MessageType::ChangeNotice:
       return FieldPrinter::describe_message<ChangeNotice>("ChangeNotice", body);
+    case MessageType::SuccessionNotice:
+      return FieldPrinter::describe_message<SuccessionNotice>("SuccessionNotice", body);
     case MessageType::RetentionNotice:
       return FieldPrinter::describe_message<RetentionNotice>("RetentionNotice", body);
     case MessageType::ClusterDescription:

@@ -64,6 +64,13 @@ Status refuse_old_disk(const NodeStatus& node) {
                     node.old_disk_evidence);
 }
 
+// V8. The node has polled the maps only at its start, so the command may know a later one.
+bool has_replica_moved(const ClusterStatus& status, ShardId shard, NodeId node) {
+  return std::ranges::count(status.get_shard(shard).voters, node) == 0 ||
+         (std::ranges::count(status.map.placement[to_integer(shard)], node) == 0 &&
+          !status.map.is_move_source(shard, node));
+}
+
 // The boot id keeps a late request from verifying a disk that the node has got since.
 AdminCall make_vouch_call(const ShardOptions& options, const ClusterStatus& status, NodeId node,
                           std::optional<ShardId> shard) {
@@ -85,10 +92,12 @@ Status vouch_for_waiting_shards(AdminClient& admin, const ShardOptions& options,
   std::size_t remaining_count = 0;
   for (ShardId shard{}; to_integer(shard) <= status.shards.size(); shard = get_successor(shard)) {
     const ShardStatus& item = status.get_shard(shard);
+    std::vector<NodeId> nodes = item.vouchable_nodes;
+    std::erase_if(nodes, [&](NodeId node) { return has_replica_moved(status, shard, node); });
     if (!item.is_available) {
-      ++(item.vouchable_nodes.empty() ? remaining_count : released_count);
+      ++(nodes.empty() || nodes != item.vouchable_nodes ? remaining_count : released_count);
     }
-    for (const NodeId node : item.vouchable_nodes) {
+    for (const NodeId node : nodes) {
       calls.push_back(make_vouch_call(options, status, node, shard));
     }
   }
@@ -127,13 +136,22 @@ Status run_vouch(AdminClient& admin, const ShardOptions& options, const ClusterS
       return refuse_old_disk(node);
     }
   }
-  const Result<nlohmann::json> reply = admin.execute_call(make_vouch_call(
+  AdminCall call = make_vouch_call(
       options, status, options.node,
-      options.shards.empty() ? std::nullopt : std::optional(options.shards.front())));
+      options.shards.empty() ? std::nullopt : std::optional(options.shards.front()));
+  for (ShardId shard{}; to_integer(shard) <= status.shards.size(); shard = get_successor(shard)) {
+    if (has_replica_moved(status, shard, options.node)) {
+      call.arguments["moved_shards"].push_back(shard);
+    }
+  }
+  const Result<nlohmann::json> reply = admin.execute_call(call);
   if (reply.is_ok()) {
     fmt::print("Vouched for {} replicas of node {}. Skipped {} that are empty or damaged.\n",
                reply->at("vouched_count").get<int>(), options.node,
                reply->at("excluded_count").get<int>());
+    if (const int moved_count = reply->value("moved_count", 0); moved_count > 0) {
+      fmt::print("Skipped {} whose shards have moved to other nodes.\n", moved_count);
+    }
   }
   return reply.get_status();
 }

@@ -17,7 +17,6 @@ constexpr Duration min_growth_duration = milliseconds(1000);
 constexpr Duration max_counted_interval = min_growth_duration * 3 / 8;
 // For this long after a refusal, three intervals of growth are an overload again.
 constexpr Duration relapse_duration = milliseconds(5000);
-constexpr Duration max_short_delay = milliseconds(50);
 // The queueing delay at which a large window settles. A request may need several round trips and a
 // commit within 100 ms.
 constexpr Duration target_delay = milliseconds(7);
@@ -31,13 +30,17 @@ constexpr std::uint64_t recovery_request_count = 16;
 
 }  // namespace
 
-void InputQueueGauge::record_reply(Stamp stamp, Instant now) {
+void InputQueueGauge::record_reply(Stamp stamp, Instant now, bool is_client_late) {
   if (stamp.sequence <= read_sequence_) {
     return;
   }
   read_sequence_ = stamp.sequence;
   progress_time_ = now;
+  has_client_been_late_ |= is_client_late;
   delay_ = std::max(now - stamp.time, Duration(1));
+  prompt_time_ =
+      delay_ <= base_delay_ + target_delay ? std::min(prompt_time_, now) : Instant::max();
+  prompt_duration_ = now - std::min(prompt_time_, now);
   if (window_ > 0 && stamp.time < interval_.start_time) {
     return;  // An earlier window admitted the request.
   }
@@ -60,9 +63,9 @@ void InputQueueGauge::measure_growth(Duration elapsed_time) {
   if (progress_time_ - refusal_time_ >= relapse_duration) {
     overload_delay_ = {};
   }
-  if (interval_.min_delay <= base_delay_ + max_short_delay) {
+  if (is_short_delay(interval_.min_delay)) {
+    forget_growth();
     peak_length_ = interval_.min_length;
-    peak_delay_ = growth_duration_ = standing_duration_ = {};
   } else {
     standing_duration_ += std::min(elapsed_time, max_counted_interval);
     const bool has_longer_delay = interval_.min_delay >= peak_delay_;
@@ -91,12 +94,24 @@ void InputQueueGauge::adjust_window(Instant now) {
   window_ = std::max(window_ * factor, min_window);
 }
 
+void InputQueueGauge::forget_growth() {
+  peak_length_ = 0;
+  peak_delay_ = growth_duration_ = standing_duration_ = {};
+  has_client_been_late_ = false;
+}
+
+// A client with one request per second would take a minute to widen its window, and would refuse
+// requests meanwhile, which delays the first condition further.
+bool InputQueueGauge::has_overload_ended(Instant now) const {
+  return (now - refusal_time_ >= recovery_duration &&
+          sent_count_ - refusal_sequence_ >= recovery_request_count) ||
+         prompt_duration_ >= recovery_duration;
+}
+
 bool InputQueueGauge::admit_to_window(Instant now, Duration timeout, Duration session_delay) {
-  if (window_ > 0 && now - refusal_time_ >= recovery_duration &&
-      sent_count_ - refusal_sequence_ >= recovery_request_count) {
+  if (window_ > 0 && has_overload_ended(now)) {
     window_ = 0;
-    peak_length_ = 0;
-    peak_delay_ = growth_duration_ = standing_duration_ = {};
+    forget_growth();
   }
   const Duration max_delay = std::min<Duration>(timeout / 8, std::chrono::seconds(5));
   const auto length = static_cast<double>(get_queue_length());
@@ -107,11 +122,17 @@ bool InputQueueGauge::admit_to_window(Instant now, Duration timeout, Duration se
   }
   if (window_ == 0) {
     // A session has one request in flight, so with few sessions the queue grows in the client.
+    // A wait from before the node's queue stood has another cause, such as a failover.
     const bool is_session_late =
-        standing_duration_ >= min_growth_duration && session_delay > timeout / 2;
+        standing_duration_ >= std::max(min_growth_duration, session_delay) &&
+        session_delay > timeout / 2;
     const Duration delay =
         std::max({overload_delay_, peak_delay_, is_session_late ? session_delay : Duration()});
     if ((growth_duration_ < min_growth_duration && !is_session_late) || delay <= max_delay) {
+      return true;
+    }
+    // The delay is then not the node's, so a refusal only helps once requests risk their timeout.
+    if (has_client_been_late_ && peak_delay_ <= timeout / 2) {
       return true;
     }
     overload_delay_ = delay;

@@ -93,10 +93,15 @@ bool NodeLinks::connect_responsive_link(NodeLink& link, ShardId shard) {
 }
 
 bool NodeLinks::send_lookup(NodeLink& link, ShardId shard) {
-  if (link.connection == ConnectionId::None) {
-    if (link.address.empty() || context_.get_time() < link.reconnect_time) {
-      return false;
-    }
+  const bool needs_connection = link.connection == ConnectionId::None;
+  if (needs_connection && (link.address.empty() || context_.get_time() < link.reconnect_time)) {
+    return false;
+  }
+  if ((!needs_connection || link.failure_count > 0) && !admit_retry()) {
+    COVER_BRANCH("M10_lookup_deferred");
+    return false;
+  }
+  if (needs_connection) {
     if (context_.get_time() >= link.reconnect_time + max_failure_age) {
       link.silence_time = Instant::max();
     }
@@ -138,6 +143,7 @@ void NodeLinks::send_request(NodeLink& link, const ClientRequest& request) {
     transport_->send_within(link.connection, Duration::zero(), request);
   }
   if (has_reply(request.kind)) {
+    retry_budget_.record_request();
     expect_answer(link);
   }
 }
@@ -173,6 +179,13 @@ void NodeLinks::record_round_trip(NodeLink& link, Instant send_time) {
   transport_->set_batch_timing(link.connection, timing);
 }
 
+// A handshake is slow for other reasons. A node's requests resolve other clients' transactions.
+void NodeLinks::record_late_node(const NodeLink& link) {
+  if (link.is_ready && !context_.is_in_node) {
+    retry_budget_.record_late_node(to_integer(link.node), context_.get_time());
+  }
+}
+
 void NodeLinks::expect_answer(NodeLink& link) {
   if (link.unanswered_time == Instant::max()) {
     link.unanswered_time = context_.get_time();
@@ -202,6 +215,14 @@ void NodeLinks::check_silence(NodeLink& link) {
     context_.timers.schedule_at(link.silence_timer, deadline);
     return;
   }
+  // M10: congestion explains the silence. A client without any input replaces connections within
+  // the budget, since TCP's backoff would outlast the return of its network.
+  if (link.is_ready && retry_budget_.was_recently_congested(now) &&
+      (now < frame_time_ + 2 * initial_silence_timeout || !admit_retry())) {
+    COVER_BRANCH("M10_silent_connection_kept");
+    context_.timers.schedule_at(link.silence_timer, now + max_reconnect_delay);
+    return;
+  }
   COVER_BRANCH("client_closes_silent_connection");
   link.is_foreign = false;
   if (link.is_ready) {
@@ -222,7 +243,12 @@ void NodeLinks::handle_open(ConnectionId connection) {
 
 void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) {
   NodeLink& link = *links_by_connection_.at(connection);
-  link.frame_time = context_.get_time();
+  link.frame_time = frame_time_ = context_.get_time();
+  if (link.lookup_time != Instant::max() && link.lookup_time == link.unanswered_time &&
+      link.input_queue.is_short_delay(link.frame_time - link.lookup_time) &&
+      get_frame_type<MessageType>(payload) == ShardInfo::type) {
+    retry_budget_.record_prompt_reply();
+  }
   link.is_stalled = false;
   link.unanswered_time = link.lookup_time = Instant::max();
   const Instant silence_time = std::exchange(link.silence_time, Instant::max());
@@ -275,6 +301,7 @@ void NodeLinks::handle_stall(ConnectionId connection) {
   if (NodeLink& link = *links_by_connection_.at(connection);
       link.unanswered_time != Instant::max()) {
     link.is_stalled = true;
+    record_late_node(link);
     listener_.handle_link_stall(link);
   }
 }

@@ -10,6 +10,8 @@
 
 #include "client/client_context.h"
 #include "client/input_queue_gauge.h"
+#include "client/lateness_detector.h"
+#include "net/datagram/retry_budget.h"
 #include "net/transport.h"
 #include "wire/messages.h"
 
@@ -47,6 +49,9 @@ struct NodeLink {
   InputQueueGauge input_queue;
   RoundTripMedian round_trip;  // Of causal requests, with their wait for a batch.
   Instant round_trip_time;     // Of its last sample.
+  // R7: the last ClientReply::client_expiry_seconds that was not 0, and when it arrived.
+  Duration client_expiry{};
+  Instant client_expiry_time;
 
   // True if recent attempts to reach the node have had no answer for longer than a delay explains.
   [[nodiscard]] bool is_silent(Instant now) const;
@@ -85,10 +90,31 @@ class NodeLinks final : private TransportHandler {
   bool connect_link(NodeLink& link, ShardId shard);
   // Like connect_link, but false while the node is not known to keep up with its input.
   bool connect_responsive_link(NodeLink& link, ShardId shard);
-  // Returns false if the link has no connection and may not open one yet.
+  // Returns false if the link has no connection and may not open one yet, or if M10 forbids it.
   bool send_lookup(NodeLink& link, ShardId shard);
   // Precondition: link has a connection.
   void send_request(NodeLink& link, const ClientRequest& request);
+  // B2: the node has read the request with stamp.
+  void record_reply(NodeLink& link, InputQueueGauge::Stamp stamp) {
+    const Instant now = context_.get_time();
+    const bool is_late = !link.input_queue.is_short_delay(now - stamp.time);
+    lateness_.record_reply(link.node, is_late);
+    if (is_late) {
+      record_late_node(link);
+    } else {
+      retry_budget_.record_prompt_reply();
+    }
+    link.input_queue.record_reply(stamp, now, lateness_.is_client_late());
+  }
+  // M10: the node's answer is overdue.
+  void record_late_node(const NodeLink& link);
+  // M10: returns whether a message that only a delay or a failure has caused may be sent.
+  bool admit_retry() { return retry_budget_.admit_retry(context_.get_time()); }
+  // M10: false if the client's own path may explain the silence of link.
+  [[nodiscard]] bool is_silence_remote(const NodeLink& link) const {
+    return (link.silence_time == Instant::max() || frame_time_ > link.silence_time) &&
+           !retry_budget_.was_recently_congested(context_.get_time());
+  }
   // The node has answered a request of send_time, which waited for no sync or commit.
   void record_round_trip(NodeLink& link, Instant send_time);
   // On a very fast network, a share of the round trip collects few requests. Batches then take a
@@ -121,6 +147,9 @@ class NodeLinks final : private TransportHandler {
   ClientContext& context_;
   Transport* transport_;
   LinkListener& listener_;
+  LatenessDetector lateness_;
+  RetryBudget retry_budget_;
+  Instant frame_time_;  // Of the last frame from any node.
   int short_wait_credit_ = 0;
   bool has_concurrent_requests_ = false;
   std::vector<std::unique_ptr<NodeLink>> links_;

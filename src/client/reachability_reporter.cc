@@ -49,6 +49,10 @@ void ReachabilityReporter::report_leader(NodeLink& leader, ShardId shard,
 void ReachabilityReporter::send_report(NodeLink& link, SilentNode& node) {
   const Instant now = context_.get_time();
   context_.timers.schedule_at(node.timer, now + UnreachableNode::repeat_interval);
+  // M10: each report makes two nodes send pings, which would add to a congestion.
+  if (!links_.is_silence_remote(link)) {
+    return;
+  }
   for (std::size_t count = node.replicas.size(); count > 0; --count) {
     NodeLink& receiver = *node.replicas[report_count_++ % node.replicas.size()];
     if (&receiver != &link && receiver.is_ready && !receiver.is_silent(now)) {

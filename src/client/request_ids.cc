@@ -5,23 +5,39 @@
 
 namespace tandemkv {
 
+// R7. A client id follows the cluster time that a node last reported, never the wall clock. One
+// that is idle on a shard is replaced well before it can expire there, but never for a retry.
+// R7: a request must be resolvable for three quarters of the time that the shard keeps its client.
+// The promise of the leader's node covers neither an earlier leader nor an id without an entry.
+bool RequestIds::may_expire_soon(const Identity& identity, const ShardRoute& route) const {
+  const Instant now = context_.get_time();
+  const Duration idle_time = now - identity.activity_time;
+  if (!identity.is_resolved.empty() || idle_time <= context_.client_expiry / 4) {
+    return false;
+  }
+  const bool has_promise = route.has_ready_leader() && identity.entry_term == route.term &&
+                           now - route.leader->client_expiry_time <= context_.client_expiry / 4;
+  return !has_promise || idle_time > route.leader->client_expiry / 4;
+}
+
 RequestId RequestIds::allocate_id(ShardId shard) {
   Identity& identity = identities_[to_integer(shard)];
   const Instant now = context_.get_time();
-  const bool is_idle =
-      identity.is_resolved.empty() && now - identity.activity_time > context_.client_expiry / 4;
-  if (identity.watermark == 0 || is_idle) {
-    if (identity.watermark != 0 && router_.get_route(shard).has_ready_leader()) {
+  const ShardRoute& route = router_.get_route(shard);
+  if (identity.watermark == 0 || may_expire_soon(identity, route)) {
+    if (identity.watermark != 0 && route.has_ready_leader()) {
       close_client_(shard, identity.client);
     }
     const auto time_us =
         static_cast<std::uint64_t>(router_.get_cluster_time().value_or(Duration(0)).count());
-    const ClientId& floor = router_.get_route(shard).client_floor;
-    identity.client = {std::max(time_us, floor.creation_time_us + 1), context_.random()};
+    identity.client = {std::max(time_us, route.client_floor.creation_time_us + 1),
+                       context_.random()};
     identity.watermark = 1;
     identity.activity_time = now;
+    identity.entry_term.reset();
   }
   identity.allocation_time = now;
+  identity.allocation_term = route.term;
   identity.is_resolved.push_back(false);
   return {identity.client, identity.watermark + identity.is_resolved.size() - 1};
 }
@@ -31,6 +47,7 @@ void RequestIds::record_execution(ShardId shard, const RequestId& id) {
       id.client == identity.client &&
       id.sequence + 1 == identity.watermark + identity.is_resolved.size()) {
     identity.activity_time = identity.allocation_time;
+    identity.entry_term = identity.allocation_term;
   }
 }
 

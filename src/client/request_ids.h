@@ -47,7 +47,11 @@ class RequestIds {
     std::uint64_t large_result_sequence = 0;  // The highest not yet reported by release_id, or 0.
     Instant allocation_time;                  // Of the last sequence.
     Instant activity_time;  // The shard has a later entry of client, or client is that new.
+    Term allocation_term = Term::None;  // The route's, at allocation_time.
+    std::optional<Term> entry_term;     // The shard has an entry of client in this term or later.
   };
+
+  [[nodiscard]] bool may_expire_soon(const Identity& identity, const ShardRoute& route) const;
 
   ClientContext& context_;
   const ShardRouter& router_;

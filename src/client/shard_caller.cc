@@ -136,7 +136,9 @@ void ShardCaller::dispatch_call(Call& call) {
     finish_call(call, {});
     return;
   }
-  call.stamp = route.leader->input_queue.stamp_request(context_.get_time());
+  if (has_reply(call.request.kind)) {
+    call.stamp = route.leader->input_queue.stamp_request(context_.get_time());
+  }
   call.state = CallState::Sent;
   shard.sent_calls.push_back(call);
   send_attempt(call, route);
@@ -332,7 +334,7 @@ void ShardCaller::handle_reply(NodeLink& sender, const ClientReply& reply) {
   if (call.request.tag == reply.tag &&
       (call.state == CallState::Sent || call.state == CallState::Probing)) {
     if (measures_input_queue(reply.kind)) {
-      sender.input_queue.record_reply(call.stamp, context_.get_time());
+      links_.record_reply(sender, call.stamp);
     }
     if (reply.kind == ReplyKind::Executed) {
       links_.record_round_trip(sender, call.stamp.time);
@@ -560,7 +562,9 @@ void ShardCaller::handle_timer(Call& call) {
     dispatch_call(call);
   } else {
     COVER_BRANCH("client_repeats_probes");
-    poll_silent_voters(call, RequestKind::Probe);
+    if (links_.admit_retry()) {
+      poll_silent_voters(call, RequestKind::Probe);
+    }
     schedule_timer(call, now + context_.draw_backoff(initial_probe_interval, ++call.retry_count,
                                                      max_probe_interval));
   }

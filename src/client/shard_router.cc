@@ -285,6 +285,10 @@ void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   if (reply.term == route.term) {
     route.commit_index = std::max(route.commit_index, reply.commit_index);
   }
+  if (reply.client_expiry_seconds != 0) {
+    sender.client_expiry = std::chrono::seconds(reply.client_expiry_seconds);
+    sender.client_expiry_time = now;
+  }
   if (&sender == route.leader) {
     route.progress_time = now;
     // The refusal of a DiscardResults, for which no call waits.
@@ -403,6 +407,9 @@ void ShardRouter::check_route(ShardId shard) {
     return;
   }
   if (route.leader != nullptr) {
+    if (route.leader->unanswered_time <= now - node_silence_timeout) {
+      links_.record_late_node(*route.leader);
+    }
     links_.connect_link(*route.leader, shard);
   }
   const bool is_sent = now >= route.next_lookup_time && send_next_lookup(shard);
@@ -454,18 +461,19 @@ void ShardRouter::schedule_idle_check() {
   }
 }
 
-// H9. An application keeps the replicas of the shards that it has used, since a strong write needs
-// them all without a handshake. A node only polls the metadata shard, and resolves transactions.
+// H9. A client keeps the replicas of the shards that it has used, since a strong write needs them
+// all without a handshake. So does a node that resolves transactions: it has no ticket, and all
+// nodes would otherwise show their certificates to a new leader at once. Every node polls the
+// metadata shard, so it keeps only that shard's leader.
 void ShardRouter::close_idle_links() {
   absl::flat_hash_set<const NodeLink*> kept_links;
   absl::flat_hash_set<const NodeLink*> busy_links;
   for (const ShardRoute& route : routes_) {
-    const bool is_kept = route.is_used && !context_.is_in_node;
-    if (is_kept) {
-      kept_links.insert(route.voters.begin(), route.voters.end());
-    }
-    if (is_kept || (route.is_used && &route == &get_route(context_.shards.get_metadata_shard()))) {
+    if (route.is_used) {
       kept_links.insert(route.leader);
+      if (!context_.is_in_node || &route != &get_route(context_.shards.get_metadata_shard())) {
+        kept_links.insert(route.voters.begin(), route.voters.end());
+      }
     }
     if (route.call_count != 0) {
       busy_links.insert(route.leader);

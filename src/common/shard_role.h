@@ -21,12 +21,29 @@ inline std::string_view get_role_name(ShardRole role) {
   return role == ShardRole::Primary ? "primary" : role == ShardRole::Standby ? "standby" : "fenced";
 }
 
+// CB14: all zero unless the role is Fenced. The shard's Cut entries have a copy.
+struct FenceLabel {
+  std::uint64_t fence_id = 0;  // Random. It stays the same for as long as the shard is fenced.
+  // The last fence request that an archiver has applied, and the archive that has it.
+  std::uint64_t archive_id = 0;
+  std::uint64_t request_number = 0;
+
+  [[nodiscard]] bool has_applied_request(const FenceLabel& request) const {
+    return archive_id == request.archive_id && request_number >= request.request_number;
+  }
+  bool operator==(const FenceLabel&) const = default;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.fence_id, self.archive_id, self.request_number);
+  }
+};
+
 struct RoleDetail {
   ShardRole role = ShardRole::Primary;
   std::string cursor;  // Opaque to the nodes. Each change brings a new one.
+  FenceLabel fence;
 
   bool operator==(const RoleDetail&) const = default;
-  static void visit_fields(auto& self, auto& visit) { visit(self.role, self.cursor); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.role, self.cursor, self.fence); }
 };
 
 // The reply. It has committed.

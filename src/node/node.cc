@@ -69,7 +69,7 @@ Node::Node(ClusterConfig config, NodeId id, NodeEnvironment environment)
                     worker_.get_replica_set(),
                     std::bind_front(&Node::spread_cluster_version, this)),
       identity_(id, environment.store, group_commit_, worker_.get_replica_set(), map_follower_),
-      disk_voucher_(config_.settings, environment.clock, worker_.get_replica_set()) {
+      disk_voucher_(id, config_.settings, environment.clock, worker_.get_replica_set()) {
   environment.memory_budget.set_node_limits(config_.settings);
 }
 

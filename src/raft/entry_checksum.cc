@@ -19,17 +19,14 @@ EntryHeader make_entry_header(ShardId shard, Position position, std::uint8_t kin
 }
 
 bool is_entry_intact(ShardId shard, Position position, std::string_view entry) {
-  if (entry.empty() || !has_entry_checksum(entry)) {
-    return !entry.empty();
+  if (entry.empty()) {
+    return false;
   }
   const EntryHeader header =
       make_entry_header(shard, position, get_entry_kind(entry), get_entry_body(entry));
   return entry.starts_with(std::string_view(header.data(), header.size()));
 }
 
-// After a changed size, other bytes can look like entries without checksums. So the cut follows
-// the last entry that has passed a test. A skipped entry passes without one, so they must also be
-// refused after an entry with a checksum: within a term, the cluster version only rises.
 LogIndex cut_run_at_bad_entry(ShardId shard, EntryRun& run, LogIndex skipped_index) {
   Position position{run.term, run.previous.index};
   LogIndex verified_index = position.index;
@@ -38,17 +35,15 @@ LogIndex cut_run_at_bad_entry(ShardId shard, EntryRun& run, LogIndex skipped_ind
     std::string_view entry;
     decoder(entry);
     ++position.index;
-    if (entry.empty() || (!has_entry_checksum(entry) && verified_index != run.previous.index) ||
-        (position.index > skipped_index && !is_entry_intact(shard, position, entry))) [[unlikely]] {
-      run.entries.remove_suffix(unverified_bytes);
-      return verified_index + 1;
-    }
-    if (has_entry_checksum(entry)) {
+    if (is_entry_intact(shard, position, entry)) [[likely]] {
       verified_index = position.index;
       unverified_bytes = decoder.get_remainder().size();
+    } else if (position.index > skipped_index) {
+      break;
     }
   }
-  return 0;
+  run.entries.remove_suffix(unverified_bytes);
+  return unverified_bytes == 0 ? 0 : verified_index + 1;
 }
 
 }  // namespace tandemkv

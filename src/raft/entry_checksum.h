@@ -2,7 +2,7 @@
 
 // L4: an entry keeps the checksum of the leader that created it, so a replica whose memory changes
 // its copy cannot pass that change on. The checksum follows the entry's first byte, which has its
-// kind and a flag. Entries from before cluster version 4 have neither.
+// kind and a flag. Entries of earlier releases have neither; see legacy_entries.h.
 
 #include <algorithm>
 #include <array>
@@ -15,7 +15,6 @@ namespace tandemkv {
 
 struct EntryRun;
 
-// It has two bits, so that no change of one bit makes an entry look like one without a checksum.
 inline constexpr std::uint8_t entry_checksum_flag = 0x60;
 inline constexpr std::uint8_t entry_kind_mask = 0x1F;
 inline constexpr std::size_t entry_checksum_bytes = 4;
@@ -39,11 +38,12 @@ inline std::string_view get_entry_body(std::string_view entry) {
 EntryHeader make_entry_header(ShardId shard, Position position, std::uint8_t kind,
                               std::string_view body);
 
-// True if entry has the checksum of this shard and position, or has none.
+// True if entry has the checksum of this shard and position.
 bool is_entry_intact(ShardId shard, Position position, std::string_view entry);
 
 // Returns the index of the first entry of run that may be bad, and removes it and the later ones
-// from run. Returns 0 if there is none. The entries up to skipped_index count as intact.
+// from run. Returns 0 if there is none. An entry up to skipped_index may be bad if an intact one
+// follows, which shows that the sizes are right.
 LogIndex cut_run_at_bad_entry(ShardId shard, EntryRun& run, LogIndex skipped_index = 0);
 
 }  // namespace tandemkv

@@ -142,9 +142,6 @@ std::string_view RaftState::create_entry(Term term, std::string_view entry) {
   CHECK_INVARIANT(!entry.empty() && !has_entry_checksum(entry),
                   "a new entry of {} bytes in shard={} starts with no kind up to {}", entry.size(),
                   get_shard(), entry_kind_mask);
-  if (!environment_.has_cluster_version(4)) {
-    return append_entry(term, entry);
-  }
   const std::string_view body = get_entry_body(entry);
   const EntryHeader header = make_entry_header(get_shard(), {term, log_.get_last_index() + 1},
                                                get_entry_kind(entry), body);
@@ -359,6 +356,9 @@ void RaftState::set_leader_node(NodeId node) {
     });
     term_leaders_[get_term()] = node;
     leader_boot_id_ = environment_.peers.get_peer(node).boot_id;
+    if (announcement_term_ != get_term()) {
+      announced_successors_.clear();
+    }
   }
   if (std::exchange(leader_node_, node) != NodeId::None && node == NodeId::None) {
     leader_loss_time_ = environment_.clock.get_time();
@@ -377,6 +377,16 @@ std::uint64_t RaftState::get_leader_priority(NodeId node) const {
   const std::uint64_t index = absl::c_find(placement_, node) - placement_.begin();
   return get_last_view().has_voter(node) ? index + (is_placed(node) ? 0 : to_integer(node))
                                          : UINT64_MAX;
+}
+
+std::pair<int, std::uint64_t> RaftState::get_succession_order(NodeId node) const {
+  std::uint64_t priority = get_leader_priority(node);
+  if (priority != UINT64_MAX) {
+    const auto position = absl::c_find(announced_successors_, node);
+    priority = (position - announced_successors_.begin()) +
+               (position == announced_successors_.end() ? priority : 0);
+  }
+  return {get_fitness_rank(environment_.peers.get_peer(node).fitness), priority};
 }
 
 std::size_t RaftState::count_preceding_leaders() const {

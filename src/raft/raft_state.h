@@ -135,8 +135,11 @@ class RaftState {
   // The index of this node in the placement, or SIZE_MAX if that lacks it.
   [[nodiscard]] std::size_t count_preceding_leaders() const;
   // H5: the order in which members take over. The lowest goes first.
-  [[nodiscard]] std::pair<int, std::uint64_t> get_succession_order(NodeId node) const {
-    return {get_fitness_rank(environment_.peers.get_peer(node).fitness), get_leader_priority(node)};
+  [[nodiscard]] std::pair<int, std::uint64_t> get_succession_order(NodeId node) const;
+  // H11: among equally fit voters, these go first, until another term has a leader.
+  void set_announced_successors(std::vector<NodeId> successors) {
+    announced_successors_ = std::move(successors);
+    announcement_term_ = get_term();
   }
   // H5: node is alive, and fitter to lead than this one.
   [[nodiscard]] bool is_fitter(NodeId node) const;
@@ -192,6 +195,8 @@ class RaftState {
   std::map<Term, NodeId> term_leaders_;  // Of the last view's term, and the latest one.
   BootId leader_boot_id_ = BootId::None;
   TermLeaders logged_leaders_;
+  std::vector<NodeId> announced_successors_;
+  Term announcement_term_ = Term::None;
   Position recovery_end_;  // The latest in the WAL from its first bad entry on, if it has one.
 };
 

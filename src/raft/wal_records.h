@@ -1,14 +1,25 @@
 #pragma once
 
+#include <forward_list>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "raft/legacy_entries.h"
 #include "raft/messages.h"
 #include "raft/view.h"
+#include "wire/frame.h"
 
 namespace tandemkv {
 
-enum class WalRecordType : std::uint8_t { HardState = 1, Entries = 2, Witness = 3, Checkpoint = 4 };
+enum class WalRecordType : std::uint8_t {
+  HardState = 1,
+  LegacyEntries = 2,  // The WalEntries of releases up to 0.3.3, without checksums.
+  Witness = 3,
+  Checkpoint = 4,
+  Entries = 5,
+};
 
 // What a replica has promised.
 struct HardState {
@@ -60,6 +71,20 @@ struct WalEntries {
     visit(self.shard, self.commit_index, self.run);
   }
 };
+
+// Returns nothing for a frame of another type. The result points into payload or buffers.
+inline std::optional<WalEntries> decode_wal_entries(std::string_view payload,
+                                                    std::forward_list<std::string>& buffers) {
+  const auto type = get_frame_type<WalRecordType>(payload);
+  if (type != WalRecordType::Entries && type != WalRecordType::LegacyEntries) {
+    return std::nullopt;
+  }
+  auto record = decode_trusted<WalEntries>(payload.substr(1));
+  if (type == WalRecordType::LegacyEntries) {
+    convert_legacy_run(record.shard, record.run, buffers.emplace_front());
+  }
+  return record;
+}
 
 // Marks the start of a checkpoint, and has no effect. Every other record starts with its shard.
 struct WalCheckpoint {

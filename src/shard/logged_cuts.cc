@@ -42,7 +42,8 @@ void LoggedCuts::raise_served_epoch(Epoch epoch) {
       time.is_precise ? time.latest_ms + 1 : environment_.cluster_clock.get_history_time_ms(),
       time.is_precise,
       latest.find_oldest_open_index(raft_.get_log().get_last_index() + 1),
-      latest.get_role().role == ShardRole::Fenced};
+      latest.get_role().role == ShardRole::Fenced,
+      latest.get_role().fence};
   executor_.append_entry({.kind = EntryKind::Cut, .detail = encode_to_string(detail)});
   has_closed_cut_ = true;
   propose_lead(epoch);

@@ -65,14 +65,20 @@ void Maintenance::expire_clients() {
     executor_.expire_closed_clients(
         get_closed_client_retention(environment_.settings, used_bytes, limit));
   }
+  ClientRetention& retention = environment_.admission.get_client_retention();
+  if (used_bytes >= limit / 2 || has_many_clients) {
+    retention.suspend_promise();
+  }
   Duration expiry = environment_.settings.client_expiry;
   if (used_bytes >= limit / 4 * 3 || has_many_clients) {
     expiry = std::max(expiry / (used_bytes >= limit / 8 * 7 ? 256 : 32),
                       environment_.settings.get_min_client_retention());
   }
+  const bool may_expire =
+      expiry == environment_.settings.client_expiry || retention.may_expire_early();
   if (const LogIndex index = client_timer_.take_old_index(environment_.clock.get_time(), expiry,
                                                           raft_.get_commit_index());
-      index != 0 && latest.has_idle_client(index)) {
+      index != 0 && may_expire && latest.has_idle_client(index)) {
     COVER_BRANCH("R7_clients_expired");
     executor_.append_entry({.kind = EntryKind::ExpireClients,
                             .detail = encode_to_string(ClientExpiryDetail{index, {}})});

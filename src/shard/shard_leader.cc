@@ -281,6 +281,9 @@ void ShardLeader::run_timers() {
   if (leader_.is_serving() && !leader_.is_paused()) {
     log_own_boot_id();  // The cluster version may have risen in this term.
     log_unlogged_mismatch();
+    if (rules_.has_lost_split()) [[unlikely]] {
+      repeat_lost_split();
+    }
     maintenance_.run_timers();
     if (get_unreplayed_count() > 0 && must_repeat_election()) [[unlikely]] {
       leader_.begin_resignation();
@@ -321,6 +324,40 @@ Status ShardLeader::append_split(KeyHash first_hash) {
         "a split needs cluster version 4, and first_hash={} must be in shard {}, but not its first",
         first_hash, shard);
   }
+  if (rules_.has_lost_split()) {
+    return make_error(ErrorCode::Conflict, "shard {} must first repeat an earlier split", shard);
+  }
+  std::vector<KeyHash> split_hashes = shards.get_split_hashes();
+  split_hashes.push_back(first_hash);
+  return append_split_entry(
+      {{first_hash, shards.get_range(shard).last}, Epoch::None, std::move(split_hashes)});
+}
+
+std::optional<SplitDetail> find_lost_split(const ShardTable& shards, ShardId shard,
+                                           const SplitState& state) {
+  const std::vector<KeyHash>& hashes = shards.get_split_hashes();
+  for (std::size_t count = state.split_hashes.size() + 1; count <= hashes.size(); ++count) {
+    if (const ShardId child = shards.get_child(static_cast<std::uint32_t>(count));
+        shards.get_parent(child) == shard) {
+      return SplitDetail{
+          shards.get_initial_range(child), Epoch::None, {hashes.data(), hashes.data() + count}};
+    }
+  }
+  return std::nullopt;
+}
+
+// SP10. The child then starts with the cells of the old disk, whose age the operator has accepted.
+void ShardLeader::repeat_lost_split() {
+  const std::optional<SplitDetail> detail =
+      find_lost_split(environment_.shards, raft_.get_shard(), get_latest().get_split());
+  if (detail && append_split_entry(*detail).is_ok()) {
+    spdlog::warn("node {} repeats the split of shard {} at hash {}, since its disk is older",
+                 environment_.node_id, raft_.get_shard(), detail->child_range.first);
+  }
+}
+
+Status ShardLeader::append_split_entry(SplitDetail detail) {
+  const KeyHash first_hash = detail.child_range.first;
   const ControlState& latest = get_latest();
   // A lock cannot move, since its transaction names this shard. One of a key prefix has all hashes.
   const bool has_moving_lock =
@@ -337,7 +374,7 @@ Status ShardLeader::append_split(KeyHash first_hash) {
        std::initializer_list<std::pair<bool, std::string_view>>{
            {!leader_.is_serving() || leader_.is_paused(), "its leader does not serve"},
            {!raft_.is_view_settled(), "its members are changing"},
-           {latest.get_split().split_hashes.size() > shards.get_split_hashes().size(),
+           {latest.get_split().split_hashes.size() > environment_.shards.get_split_count(),
             "its last split is not complete"},
            {latest.get_hash_mismatch().is_set() || executor_.get_hash_mismatch().is_set() ||
                 get_unreplayed_count() > 0,
@@ -346,13 +383,11 @@ Status ShardLeader::append_split(KeyHash first_hash) {
             "keys of release 0.1 await their conversion"},
            {has_moving_lock, "a transaction has locked a key that would move"}}) {
     if (is_obstacle) {
-      return make_error(ErrorCode::Conflict, "shard {} cannot split now: {}", shard, description);
+      return make_error(ErrorCode::Conflict, "shard {} cannot split now: {}", raft_.get_shard(),
+                        description);
     }
   }
-  SplitDetail detail{{first_hash, shards.get_range(shard).last},
-                     leader_.get_served_epoch(),
-                     shards.get_split_hashes()};
-  detail.split_hashes.push_back(first_hash);
+  detail.epoch = leader_.get_served_epoch();
   executor_.append_entry({.kind = EntryKind::Split, .detail = encode_to_string(detail)});
   leader_.expedite_commit(raft_.get_log().get_last_index());
   leader_.announce_commit(raft_.get_log().get_last_index());

@@ -92,6 +92,8 @@ class ShardLeader {
   void finish_replay();
   [[nodiscard]] bool must_repeat_election() const;
   void log_unlogged_mismatch();
+  void repeat_lost_split();
+  Status append_split_entry(SplitDetail detail);
   void run_timed_attempt(Attempt& attempt);
   [[nodiscard]] bool may_change_deadlines() const;
   [[nodiscard]] bool is_expiry_due() const {
@@ -125,5 +127,9 @@ class ShardLeader {
   Replay replay_;
   const Instant start_time_ = environment_.clock.get_time();
 };
+
+// SP10: returns the first split of shard in shards that state lacks, without an epoch.
+std::optional<SplitDetail> find_lost_split(const ShardTable& shards, ShardId shard,
+                                           const SplitState& state);
 
 }  // namespace tandemkv

@@ -59,6 +59,7 @@ struct FastPathInput {
   // Only the leader knows the other fields, and their defaults exclude nothing.
   LogIndex commit_index = 0;
   LogIndex dependency_index = 0;
+  LogIndex prefix_release_index = 0;  // K4: see Executor::get_prefix_release_index.
   // The remaining fields are those of its Evaluation.
   LogIndex last_write_index = 0;
   ErrorCode outcome = ErrorCode::Ok;
@@ -73,7 +74,8 @@ inline SlowReason find_slow_reason(const FastPathInput& input) {
   if (input.dependency_index > input.commit_index) {
     return SlowReason::PendingDependency;
   }
-  if (input.last_write_index > input.commit_index) {
+  if (input.last_write_index > input.commit_index ||
+      input.prefix_release_index > input.commit_index) {
     return SlowReason::PendingWrite;
   }
   // A pending entry outside the footprint may have caused either of these.

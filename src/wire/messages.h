@@ -63,9 +63,10 @@ enum class MessageType : std::uint8_t {
   // See worker/cache_warmer.h.
   WarmRequest = 50,
   WarmReply = 51,
-  MissingEntries = 52,   // See raft/messages.h.
-  SplitRound = 53,       // See worker/shard_splitter.h.
-  RetentionNotice = 60,  // See shard/messages.h.
+  MissingEntries = 52,    // See raft/messages.h.
+  SplitRound = 53,        // See worker/shard_splitter.h.
+  SuccessionNotice = 54,  // See worker/succession_planner.h.
+  RetentionNotice = 60,   // See shard/messages.h.
   // Between nodes, outside replication links; see node/identity_poll.h.
   IdentityLookup = 64,
   IdentityReply = 65,
@@ -470,6 +471,9 @@ struct ClientReply {
   // X9: a confirmed upper bound of the cluster time at the request's arrival, or 0.
   std::int64_t anchor_ms = 0;
   std::int64_t anchor_age_ms = 0;  // The leader's upper bound at its reply, less anchor_ms.
+  // R7: client_expiry, if the leader's node has not shortened it lately, and will not within
+  // min_client_retention. Otherwise 0.
+  std::uint32_t client_expiry_seconds = 0;
 
   // T10: the answer to a participant's Cancel during a deferral.
   [[nodiscard]] bool is_deferred_cancellation() const {
@@ -487,11 +491,12 @@ struct ClientReply {
     if (self.kind == ReplyKind::Fast || self.kind == ReplyKind::Committed) {
       visit.visit_added(self.unused_level);
     } else if (self.kind == ReplyKind::Executed) {
-      visit.visit_added_if(self.depends_on_time, self.depends_on_time, self.anchor_ms,
-                           self.anchor_age_ms);
+      visit.visit_added_if(self.depends_on_time || self.client_expiry_seconds != 0,
+                           self.depends_on_time, self.anchor_ms, self.anchor_age_ms);
     } else if (self.kind == ReplyKind::TimeAnswer) {
       visit(self.anchor_ms, self.anchor_age_ms);
     }
+    visit.visit_added_if(self.client_expiry_seconds != 0, self.client_expiry_seconds);
   }
 };
 

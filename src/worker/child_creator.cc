@@ -28,6 +28,14 @@ HardState make_child_hard_state(const Replica& parent, const ChildShard& child,
   return state;
 }
 
+// SP10. With one replica, only a repeated split finds its child in the map. If the child has moved,
+// or is moving, a verified copy on this node would be a second leader.
+bool may_run_elsewhere(const ShardEnvironment& environment, const ClusterMap& map, ShardId child) {
+  return environment.replica_count == 1 && to_integer(child) < map.placement.size() &&
+         (map.placement[to_integer(child)] != std::vector{environment.node_id} ||
+          map.find_move(child) != nullptr);
+}
+
 }  // namespace
 
 std::function<void()> store_children(const ShardEnvironment& environment, ReplicaSet& replicas,
@@ -47,8 +55,11 @@ std::function<void()> store_children(const ShardEnvironment& environment, Replic
     }
     COVER_BRANCH("SP5_child_submitted");
     child.metadata.generation = environment.store.allocate_generation(0);
-    child.metadata.initial_hard_state =
-        encode_to_string(make_child_hard_state(parent, child, *member));
+    HardState hard_state = make_child_hard_state(parent, child, *member);
+    if (may_run_elsewhere(environment, replicas.get_map(), child.shard)) {
+      hard_state.verified_boot_id = BootId::None;
+    }
+    child.metadata.initial_hard_state = encode_to_string(hard_state);
     environment.shared_generations.set_cells(child.shard, child.metadata.shared_cells);
     std::string integrity = parent.get_integrity().encode_state(child.metadata.generation);
     encode_fields(pairs,

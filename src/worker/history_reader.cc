@@ -261,6 +261,7 @@ void HistoryReader::scan_slice(Job& job, const WalSlice& slice, const WalBoundar
     scan.is_scanning &= scan.start.boundary.position <= slice.end.position;
   }
   std::vector<WalEntries> records;  // Of one batch, whose time follows them.
+  std::forward_list<std::string> buffers;
   const auto scan_records = [&](std::int64_t time_ms) {
     for (const WalEntries& record : records) {
       if (const auto item = job.scans.find(record.shard); item != job.scans.end()) {
@@ -271,8 +272,8 @@ void HistoryReader::scan_slice(Job& job, const WalSlice& slice, const WalBoundar
   };
   std::string_view frames = slice.frames.get_view();
   while (const std::optional<std::string_view> payload = take_frame(frames)) {
-    if (get_frame_type<WalRecordType>(*payload) == WalRecordType::Entries) {
-      records.push_back(decode_trusted<WalEntries>(payload->substr(1)));
+    if (const std::optional<WalEntries> record = decode_wal_entries(*payload, buffers)) {
+      records.push_back(*record);
     } else if (get_frame_type<std::uint8_t>(*payload) == WalTime::type) {
       scan_records(decode_trusted<WalTime>(payload->substr(1)).time_ms);
     }

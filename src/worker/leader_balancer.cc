@@ -9,18 +9,6 @@
 #include "common/instrumentation.h"
 
 namespace tandemkv {
-namespace {
-
-// A successor lacks the records that its leader has loaded since the last pass.
-constexpr Duration warming_interval = std::chrono::seconds(60);
-
-bool is_ready(const Replica& replica, NodeId node) {
-  const ProgressTracker& progress = replica.get_raft_leader()->get_progress();
-  const FollowerLink* const link = progress.find_link(node);
-  return link != nullptr && progress.is_ready(*link);
-}
-
-}  // namespace
 
 void LeaderBalancer::run_timers() {
   warmer_.run_timers();
@@ -35,7 +23,7 @@ void LeaderBalancer::run_timers() {
     measure_load();
     start_moves();
     for (const Replica* replica : leaders_) {
-      warm_successor(*replica);
+      planner_.prepare_successors(*replica, make_request(*replica, false));
     }
   }
 }
@@ -123,7 +111,7 @@ void LeaderBalancer::start_moves() {
         shed_replica = replica;
         shed_target = target;
       }
-    } else if (is_ready(*replica, target)) {
+    } else if (is_follower_ready(*replica, target)) {
       start_move(*replica, target, false);
     }
   }
@@ -133,7 +121,7 @@ void LeaderBalancer::start_moves() {
   }
   // The heartbeats must show the effect of the last move, and a burst of requests moves nothing.
   const Settings& settings = environment_.settings;
-  if (!warmer_.is_preparing_transfer() && is_ready(*shed_replica, shed_target) &&
+  if (!warmer_.is_preparing_transfer() && is_follower_ready(*shed_replica, shed_target) &&
       now - change_time_ >= settings.get_retransmit_interval() &&
       (!is_preferred(shed_replica) || now - balanced_time_ >= 2 * settings.leader_return_delay)) {
     COVER_BRANCH("H7_load_shed");
@@ -167,7 +155,7 @@ void LeaderBalancer::start_move(const Replica& replica, NodeId target, bool is_r
                             environment_.peers.get_peer(target).load.leader_load <
                                 environment_.peers.get_peer(choice.node).load.leader_load +
                                     std::max(get_record(replica).request_rate, min_shard_load) / 2);
-    if (is_warm && !is_requested && !(is_chosen && is_ready(replica, target))) {
+    if (is_warm && !is_requested && !(is_chosen && is_follower_ready(replica, target))) {
       return;
     }
     get_record(replica).next_move_time = change_time_ + environment_.settings.get_shard_timeout();
@@ -176,29 +164,6 @@ void LeaderBalancer::start_move(const Replica& replica, NodeId target, bool is_r
                    replica.get_shard(), target);
     }
   });
-}
-
-// Only the first two replicas in the order of succession keep a cache (A1).
-void LeaderBalancer::warm_successor(const Replica& replica) {
-  const std::vector<NodeId>& placement = replica.get_raft_state().get_placement();
-  ShardRecord& record = get_record(replica);
-  if (placement.size() == 1 || record.request_rate == 0 ||
-      replica.get_shard() == environment_.shards.get_metadata_shard()) {
-    return;
-  }
-  const bool is_first_usable =
-      placement[0] != environment_.node_id && environment_.peers.get_peer(placement[0]).is_alive;
-  const NodeId successor = placement[is_first_usable ? 0 : 1];
-  const bool is_warm = record.warm_node == successor &&
-                       record.warm_time > environment_.peers.get_peer(successor).change_time &&
-                       environment_.clock.get_time() - record.warm_time < warming_interval;
-  if (!is_warm && successor != environment_.node_id && warmer_.find_pass(successor) == nullptr &&
-      !is_faulty(environment_.peers.get_peer(successor).fitness) && is_ready(replica, successor)) {
-    warmer_.start_pass(successor, make_request(replica, false), [=, this, &record](bool) {
-      record.warm_node = successor;
-      record.warm_time = environment_.clock.get_time();
-    });
-  }
 }
 
 void LeaderBalancer::handle_message(NodeId sender, const WarmRequest& request) {

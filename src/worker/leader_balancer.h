@@ -6,6 +6,7 @@
 
 #include "cluster/leader_placement.h"
 #include "worker/cache_warmer.h"
+#include "worker/succession_planner.h"
 
 namespace tandemkv {
 
@@ -14,7 +15,10 @@ namespace tandemkv {
 class LeaderBalancer {
  public:
   LeaderBalancer(const ShardEnvironment& environment, ReplicaSet& replicas)
-      : environment_(environment), replicas_(replicas), warmer_(environment, replicas) {}
+      : environment_(environment),
+        replicas_(replicas),
+        warmer_(environment, replicas),
+        planner_(environment, replicas, warmer_) {}
 
   // Call once per tick.
   void run_timers();
@@ -22,6 +26,9 @@ class LeaderBalancer {
   void handle_message(NodeId sender, const WarmRequest& request);
   void handle_message(NodeId sender, const WarmReply& reply) {
     warmer_.handle_reply(sender, reply);
+  }
+  void handle_message(NodeId sender, const SuccessionNotice& notice) {
+    planner_.handle_notice(sender, notice);
   }
   // For an operator: warms target and hands over, whatever the load. Precondition: replica leads.
   void request_transfer(const Replica& replica, NodeId target);
@@ -36,9 +43,6 @@ class LeaderBalancer {
     std::uint64_t request_count = 0;  // At the last measurement.
     std::uint64_t request_rate = 0;   // Per second. A follower has the last that it was told.
     Instant next_move_time;
-    // Of the last pass that warmed the successor.
-    NodeId warm_node = NodeId::None;
-    Instant warm_time;
   };
 
   [[nodiscard]] ShardRecord& get_record(const Replica& replica) {
@@ -49,12 +53,12 @@ class LeaderBalancer {
   [[nodiscard]] LeaderChoice choose_target(const Replica& replica);
   void start_moves();
   void start_move(const Replica& replica, NodeId target, bool is_requested);
-  void warm_successor(const Replica& replica);
   [[nodiscard]] WarmRequest make_request(const Replica& replica, bool precedes_transfer);
 
   const ShardEnvironment& environment_;
   ReplicaSet& replicas_;
   CacheWarmer warmer_;
+  SuccessionPlanner planner_;
   absl::node_hash_map<ShardId, ShardRecord> shards_;
   std::vector<const Replica*> leaders_;
   std::uint64_t won_election_count_ = 0;

@@ -183,10 +183,38 @@ bool ShardSplitter::prepare_snapshot(ShardId shard, const std::vector<KeyHash>& 
   return environment_.group_commit.is_durable(empty_child_batch_);
 }
 
+// SP10. A replica that is the only member of its view lacks a split only if its disk is old. The
+// shard has since moved, so this replica never leads, but it may have the only cells of the child.
+bool ShardSplitter::repeat_lost_splits(Replica& replica) {
+  RaftState& raft = replica.get_raft().get_state();
+  const Position last_entry = raft.get_log().get_last_position();
+  if (environment_.replica_count > 1 || !last_entry.is_set() || raft.is_frozen() ||
+      replica.get_leader() != nullptr || raft.get_last_view().members.size() != 1 ||
+      !raft.get_last_view().has_voter(environment_.node_id)) {
+    return true;
+  }
+  raft.commit_entries(last_entry.index);
+  replica.apply_entries();
+  if (replica.get_state().get_applied_index() < last_entry.index ||
+      environment_.shards.get_split_count() < replicas_.get_known_splits().size()) {
+    return false;
+  }
+  std::optional<SplitDetail> detail = find_lost_split(
+      environment_.shards, replica.get_shard(), replica.get_state().get_committed().get_split());
+  if (!detail) {
+    return true;
+  }
+  detail->epoch = raft.get_hard_state().epoch;
+  raft.create_entry(last_entry.term, encode_to_string(Entry{.kind = EntryKind::Split,
+                                                            .detail = encode_to_string(*detail)}));
+  raft.write_entries(last_entry.index + 1);
+  return repeat_lost_splits(replica);
+}
+
 bool ShardSplitter::prepare_erasure(ShardId shard) {
-  const Replica* const replica = replicas_.find_replica(shard);
+  Replica* const replica = replicas_.find_replica(shard);
   return replica == nullptr || replica->get_raft_state().is_placed(environment_.node_id) ||
-         (!replica->get_state().has_unstored_children() &&
+         (repeat_lost_splits(*replica) && !replica->get_state().has_unstored_children() &&
           prepare_snapshot(shard, replicas_.get_map().split_hashes));
 }
 

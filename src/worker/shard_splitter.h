@@ -78,6 +78,8 @@ class ShardSplitter final : public SplitListener {
   };
 
   void send_round();
+  // Returns true once the replica has applied every split of its shard.
+  bool repeat_lost_splits(Replica& replica);
   // These two return false once nothing remains to do.
   bool continue_write_back();
   bool continue_creation(Replica& parent, std::optional<Capture>& capture);

@@ -117,12 +117,12 @@ void WalCatchUp::send_slice(WalPosition start, const WalSlice& slice) {
   for (const Receiver& receiver : receivers) {
     runs.try_emplace(receiver.shard);
   }
+  std::forward_list<std::string> buffers;
   std::string_view frames = slice.frames.get_view();
   while (const std::optional<std::string_view> payload = take_frame(frames)) {
-    if (get_frame_type<WalRecordType>(*payload) == WalRecordType::Entries) {
-      const auto record = decode_trusted<WalEntries>(payload->substr(1));
-      if (const auto item = runs.find(record.shard); item != runs.end()) {
-        item->second.push_back(record.run);
+    if (const std::optional<WalEntries> record = decode_wal_entries(*payload, buffers)) {
+      if (const auto item = runs.find(record->shard); item != runs.end()) {
+        item->second.push_back(record->run);
       }
     }
   }

@@ -181,7 +181,8 @@ bool Worker::deliver_message(NodeId sender, std::string_view payload) {
     scrub_worker_.handle_request(sender, message);
   } else if constexpr (std::same_as<Message, ScrubReply>) {
     scrub_coordinator_.handle_reply(sender, message);
-  } else if constexpr (std::same_as<Message, WarmRequest> || std::same_as<Message, WarmReply>) {
+  } else if constexpr (std::same_as<Message, WarmRequest> || std::same_as<Message, WarmReply> ||
+                       std::same_as<Message, SuccessionNotice>) {
     balancer_.handle_message(sender, message);
   } else if constexpr (std::same_as<Message, Append> || std::same_as<Message, VoteRequest>) {
     // The sender may know of a new replica before this node's cluster map does.
@@ -228,7 +229,7 @@ bool Worker::handle_peer_frame(NodeId sender, std::string_view payload) {
   return deliver_one_of.
   operator()<Append, AppendReply, StoredIndexes, VoteRequest, VoteReply, SnapshotChunk,
              SnapshotReply, ShardSignal, StaleRecord, ScrubRequest, ScrubReply, WarmRequest,
-             WarmReply, MissingEntries, RetentionNotice, SplitRound>();
+             WarmReply, MissingEntries, RetentionNotice, SplitRound, SuccessionNotice>();
 }
 
 void Worker::handle_peer_change(NodeId node) {

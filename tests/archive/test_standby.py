@@ -13,6 +13,7 @@ from tandemkv import Request
 from archive_support import Archive, run_minio, wait_for_condition
 from archive_times import parse_cut_times, parse_cuts
 from cluster_fixtures import run_cluster
+from fake_time import set_offset, shift_clocks
 from sample_records import export_cluster, write_all_types
 from trade_ledger import TradeLedger
 
@@ -185,6 +186,66 @@ def test_a_switchover_takes_no_cut_of_an_earlier_fence(primary, standby, archive
     assert switchover.wait(60) == 0
     assert standby.run_client_command("get", "late", "field") == "1\n"
     assert primary.run_client_command("standby", "status") == "4 shards: fenced\n"
+
+
+def test_a_switchover_with_a_slow_clock_takes_no_cut_of_an_earlier_fence(
+        primary, standby, archive, tmp_path):
+    """The archiver's last cuts are fenced, and arrive after the start of the command."""
+    archiver, applier = archive.start_archiver(), archive.start_applier(standby)
+    primary.run_client_command("standby", "fence")
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    applier.kill()
+    applier.wait()
+    manifest_paths = list((archive.path / "manifests").glob("*/*"))
+    archive.wait_for_new_cut()
+    archiver.kill()
+    archiver.wait()
+    hidden_paths = {path: path.rename(tmp_path / path.name)
+                    for path in sorted((archive.path / "manifests").glob("*/*"))
+                    if path not in manifest_paths}
+    primary.run_client_command("standby", "unfence")
+    primary.run_client_command("set", "late", "field", "1")
+    with shift_clocks(archive.environment, set_offset(tmp_path / "offset", "-1h")):
+        switchover = start_switchover(archive, standby, "waiting for a cut after")
+    for path, hidden_path in hidden_paths.items():
+        hidden_path.rename(path)
+    archive.start_applier(standby)
+    wait_for_condition(lambda: switchover.poll() is not None or
+                       any((archive.path / "fences").glob("*/*")))
+    archive.start_archiver()
+    assert switchover.wait(60) == 0
+    assert standby.run_client_command("get", "late", "field") == "1\n"
+    assert primary.run_client_command("standby", "status") == "4 shards: fenced\n"
+
+
+@pytest.mark.parametrize("is_fenced_again", [False, True])
+def test_a_repeated_switchover_fails_once_the_primary_was_unfenced(
+        primary, standby, archive, is_fenced_again):
+    archiver = archive.start_archiver()
+    archive.start_applier(standby)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    cut = promote_standby(archive, standby, "--planned")
+    primary.run_client_command("shard", "split", "0")
+    assert promote_standby(archive, standby, "--planned") == cut
+    archiver.kill()
+    archiver.wait()
+    primary.run_client_command("standby", "unfence")
+    primary.run_client_command("set", "late", "field", "1")
+    if is_fenced_again:
+        primary.run_client_command("standby", "fence")
+    archive.start_archiver()
+    assert "was unfenced after " + cut in archive.get_error(
+        "standby", "promote", archive.url, "--config", standby.config_path, "--planned")
+
+
+def test_a_running_archiver_fences_an_unfenced_primary_again(primary, standby, archive):
+    archive.start_archiver()
+    archive.start_applier(standby)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    promote_standby(archive, standby, "--planned")
+    primary.run_client_command("standby", "unfence")
+    wait_for_condition(
+        lambda: primary.run_client_command("standby", "status") == "4 shards: fenced\n")
 
 
 @pytest.mark.parametrize("first_options, refused_options, expected_error", [

@@ -70,3 +70,14 @@ def test_separates_a_slow_generator_from_a_failed_shard():
     assert scale_report.take_largest_episode(failures) == (False, of_shard)
     assert scale_report.take_largest_episode(failures) == (True, of_generator)
     assert failures == later
+
+
+def test_keeps_only_the_first_successful_flush_after_a_request():
+    def make_request(number, status="ok", **members):
+        return [{"type": "invoke", "request": number} | members,
+                {"type": "complete", "request": number, "status": status}]
+
+    events = [*make_request(1), *make_request(2, operations=[{}]), *make_request(3),
+              *make_request(4), *make_request(5, "rolled_back"), *make_request(6)]
+    kept_events = scale_run.omit_redundant_flushes(events)
+    assert [event["request"] for event in kept_events] == [2, 2, 3, 3, 5, 5, 6, 6]

@@ -141,6 +141,19 @@ TEST(DistributionTest, ZipfMatchesItsDefinition) {
   }
 }
 
+TEST(HistogramTest, EncodesOnlyBucketsWithValues) {
+  FineHistogram histogram;
+  for (const std::uint64_t value : {0, 700, 700, 2'000'000}) {
+    histogram.add_value(value);
+  }
+  const nlohmann::json numbers = histogram;
+  EXPECT_EQ(numbers.size(), 7);
+  const auto decoded = numbers.get<FineHistogram>();
+  EXPECT_EQ(decoded.list_buckets(), histogram.list_buckets());
+  EXPECT_EQ(decoded.get_count(), 4);
+  EXPECT_EQ(decoded.get_max(), 2'000'000);
+}
+
 TEST(HistogramTest, MergedPercentileIsNeverTooLow) {
   FineHistogram histograms[2];
   for (std::uint64_t value = 1; value <= 100'000; ++value) {

@@ -129,7 +129,13 @@ class NodeHarness final : public Clock, public Transport {
     while (const std::optional<std::string_view> payload = take_frame(frames)) {
       const auto type = get_frame_type<MessageType>(*payload);
       if (ShardInfo info; type == ShardInfo::type && decode_frame(*payload, info)) {
-        terms_.at(to_integer(info.shard)) = info.leader == node_id ? info.term : Term::None;
+        // A lookup may name a shard that the node lacks, since a split can create one.
+        if (to_integer(info.shard) < terms_.size()) {
+          terms_[to_integer(info.shard)] = info.leader == node_id ? info.term : Term::None;
+        } else {
+          CHECK_INVARIANT(info.leader == NodeId::None, "unknown shard={} has leader={}", info.shard,
+                          info.leader);
+        }
       } else if (ClientReply reply; type == ClientReply::type) {
         CHECK_INVARIANT(decode_frame(*payload, reply), "a reply of {} bytes is malformed",
                         payload->size());

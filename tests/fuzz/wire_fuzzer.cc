@@ -15,6 +15,7 @@
 #include "worker/cache_warmer.h"
 #include "worker/scrub_messages.h"
 #include "worker/shard_splitter.h"
+#include "worker/succession_planner.h"
 
 namespace tandemkv {
 namespace {
@@ -54,7 +55,7 @@ void check_payload(std::string_view payload) {
                 Append, AppendReply, StreamReply, VoteRequest, VoteReply, SnapshotChunk,
                 SnapshotReply, ShardSignal, StaleRecord, StoredIndexes, SettingsNotice,
                 ScrubRequest, ScrubReply, WarmRequest, WarmReply, MissingEntries, SplitRound,
-                IdentityLookup>(payload);
+                SuccessionNotice, IdentityLookup>(payload);
 }
 
 void check_operations(std::string_view input) {

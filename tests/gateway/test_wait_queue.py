@@ -155,7 +155,12 @@ def test_pop_that_gets_no_turn_ends_at_its_deadline(make_cluster):
         error, length = connection.run_pipeline("BLPOP {0}jobs 0.01", "RPUSH {0}jobs c")
         assert error.startswith("TRYAGAIN overloaded") and length == 3
         cluster.signal_nodes(signal.SIGCONT, 2)
-        assert mover.read_reply() == b"c"
+        reply = mover.read_reply()
+        # The pop's deadline and the report of an outage (H6) both come after half of the timeout.
+        if isinstance(reply, str) and reply.startswith("TRYAGAIN unavailable"):
+            new_mover = stack.enter_context(RespConnection(gateway.port))
+            reply = new_mover.run_command("BRPOPLPUSH {0}jobs {2}active 0")
+        assert reply == b"c"
         assert connection.run_command("LRANGE {0}jobs 0 -1") == [b"a", b"b"]
 
 

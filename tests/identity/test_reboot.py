@@ -1,6 +1,7 @@
 """After a reboot, a node serves only what it can know, and names the command that it waits for."""
 
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -100,3 +101,58 @@ def test_local_start_does_the_steps_of_an_operator_and_says_so():
             assert "Wrong clocks" not in cluster.run_client_command("status")
             assert cluster.run_client_command("get", "sword", "owner") == "ada\n"
         assert "\n# trust_disks_after_reboot = false" in cluster.config_path.read_text()
+
+
+@pytest.mark.parametrize("is_moving_back", [False, True])
+def test_vouch_for_old_disk_skips_shard_that_has_moved(is_moving_back):
+    keys = [f"key{index}" for index in range(8)]
+    with prepare_cluster(2, 1, shard_count=2) as cluster:
+        cluster.create_cluster(1, 2)
+        cluster.kill_nodes(2)
+        copy = shutil.copytree(cluster.get_data_directory(2), cluster.directory / "copy")
+        cluster.spawn_nodes(2)
+        cluster.wait_until_healthy()
+        cluster.run_client_command("node", "drain", "2")
+        for key in keys:
+            cluster.run_client_command("set", key, "owner", "bob", "--timeout-ms=60000")
+        if is_moving_back:
+            cluster.processes[2].send_signal(signal.SIGSTOP)
+            undrain = cluster.start_command("node", "undrain", 2)
+            wait_until(lambda: cluster.get_status()["moves"])
+            undrain.kill()
+            undrain.communicate()
+        cluster.wipe_nodes(2)
+        copy.rename(cluster.get_data_directory(2))
+        reboot_nodes(cluster, 1, 2)
+
+        vouch_options = ("--disk-is-current", "--former-machine-is-reset")
+        wait_until(lambda: cluster.get_status()["metadata_shard"]["vouchable_nodes"])
+        output = cluster.run_client_command("shard", "vouch", "2", *vouch_options)
+        assert "Vouched for 0 replicas" in output and "Skipped 1 whose shards have moved" in output
+
+        cluster.run_client_command("shard", "vouch", "1", *vouch_options)
+        for key in keys:
+            assert cluster.run_client_command("get", key, "owner", "--timeout-ms=60000") == "bob\n"
+
+
+def test_vouch_skips_shard_whose_move_only_a_node_with_a_later_start_knows():
+    with prepare_cluster(3, 1, shard_count=3) as cluster:
+        cluster.create_cluster(1, 2, 3)
+        cluster.kill_nodes(2)
+        copy = shutil.copytree(cluster.get_data_directory(2), cluster.directory / "copy")
+        cluster.spawn_nodes(2)
+        cluster.wait_until_healthy()
+        cluster.run_client_command("node", "drain", "2")
+        assert cluster.get_status()["shards"][1]["voters"] == [3]
+        cluster.wipe_nodes(2)
+        copy.rename(cluster.get_data_directory(2))
+        reboot_nodes(cluster, 2)
+        wait_until(lambda: cluster.get_status()["shards"][1]["vouchable_nodes"] == [2])
+        cluster.spawn_nodes(1)
+        wait_until(lambda: cluster.get_status()["metadata_shard"]["vouchable_nodes"])
+
+        vouch_options = ("--disk-is-current", "--former-machine-is-reset")
+        output = cluster.run_client_command("shard", "vouch", "2", *vouch_options)
+        assert "Vouched for 0 replicas" in output and "Skipped 1 whose shards have moved" in output
+        assert "2 shards remain unavailable" in cluster.get_error(
+            "shard", "vouch", "--all", *vouch_options)

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "raft/legacy_entries.h"
 #include "raft/messages.h"
 #include "wire/codec.h"
 
@@ -56,23 +57,49 @@ TEST(EntryChecksumTest, CutsRunBeforeEntryWithAnyChangedBit) {
   }
 }
 
-// The rest of the known entry would be appended as entries without checksums.
+// The rest of the known entry parses as entries without checksums.
 TEST(EntryChecksumTest, FindsNoNewEntryInSkippedOneWithChangedSize) {
   std::string entries = encode_to_string(make_checked_entry(0, std::string(10, '\1')));
   entries[0] ^= 2;
   EntryRun run = make_checked_run(entries);
 
-  EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run, first_position.index),
-            first_position.index + 1);
-  EXPECT_EQ(run.entries.size(), entries.size() - 2);
+  EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run, first_position.index), first_position.index);
+  EXPECT_EQ(run.entries, "");
 }
 
-TEST(EntryChecksumTest, AcceptsEntriesFromBeforeClusterVersion4) {
-  const std::string entries = encode_to_string(std::string("\1old"), make_checked_entry(1, "new"));
+TEST(EntryChecksumTest, PassesBadSkippedEntryBeforeIntactOne) {
+  std::string entries =
+      encode_to_string(make_checked_entry(0, "known"), make_checked_entry(1, "new"));
+  entries[entries.find("known")] ^= 1;
   EntryRun run = make_checked_run(entries);
 
-  EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run), 0);
+  EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run, first_position.index), 0);
   EXPECT_EQ(run.entries, entries);
+}
+
+// The size 0x81 0x01 becomes 1, and the rest of the run parses as two entries without checksums.
+TEST(EntryChecksumTest, RefusesEntriesWithoutChecksumsAfterChangedBitOfFirstSize) {
+  std::string entries = encode_to_string(make_checked_entry(0, std::string(124, '\1')));
+  entries[0] ^= '\x80';
+  entries[3] = '\1';  // As in an eighth of all checksums.
+  entries[3 + (entry_checksum_flag | 1)] = 129 - 2 - (entry_checksum_flag | 1);
+  ASSERT_TRUE(is_legacy_run(entries));
+  EntryRun run = make_checked_run(entries);
+
+  EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run), first_position.index);
+}
+
+TEST(EntryChecksumTest, ConvertsEntriesOfEarlierReleasesInBothDirections) {
+  const std::string long_body(124, 'x');  // The checksum adds a byte to its size.
+  const std::string legacy_entries = encode_to_string(std::string("\1old"), "\1" + long_body);
+  EntryRun run = make_checked_run(legacy_entries);
+  std::string buffer;
+
+  convert_legacy_run(checksum_shard, run, buffer);
+
+  EXPECT_EQ(run.entries,
+            encode_to_string(make_checked_entry(0, "old"), make_checked_entry(1, long_body)));
+  EXPECT_EQ(make_legacy_run(run.entries), legacy_entries);
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ class BenchLoad:
         self.log_path = cluster.directory / "bench.log"
         with self.report_path.open("w") as report_file, self.log_path.open("w") as log_file:
             self.process = subprocess.Popen(
-                [BUILD_DIRECTORY / "bin/tandemkv-bench", "--config", cluster.config, "--json",
+                [*cluster.command_prefixes.get("bench", ()),
+                 BUILD_DIRECTORY / "bin/tandemkv-bench", "--config", cluster.config, "--json",
                  "--workload", workload_path, f"--duration={duration_seconds}", "--spin-us=0"],
                 stdout=report_file, stderr=log_file)
         cluster.child_processes.append(self.process)

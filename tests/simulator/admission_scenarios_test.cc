@@ -182,6 +182,95 @@ TEST_F(AdmissionScenario, ResolvesWriteOfClientThatWasExpiredEarly) {
   EXPECT_EQ(execute_request(session, make_set(Strong, "x", "2")).status.message, "");
 }
 
+// A reader on the same client keeps the link to the leader's node in use.
+class IdleClientScenario : public AdmissionScenario {
+ protected:
+  void write_first_value() {
+    options_.settings.client_expiry = 10min;
+    start_cluster();
+    session_ = open_session(false);
+    for (int count = 0; count < 2; ++count) {  // The first one precedes the lookup of the term.
+      ASSERT_TRUE(execute_request(session_, make_set(Strong, "x", "1")).is_ok());
+    }
+  }
+
+  void read_value_and_wait() {
+    ASSERT_TRUE(execute_request(session_, make_get(Causal, "x")).is_ok());
+    run_for(500ms);
+  }
+
+  void read_until_expiry() {
+    for (int count = 0; get_client_count() > 0; ++count) {
+      ASSERT_LT(count, 100);
+      read_value_and_wait();
+    }
+  }
+
+  // The first attempt has no reply, so an expired id would leave its outcome unknown.
+  void expect_write_to_survive_failover() {
+    wait_for_leader().get_process().set_paused(true);
+    EXPECT_EQ(execute_request(session_, make_set(Strong, "x", "2")).status.message, "");
+  }
+
+  TestSession session_;
+};
+
+TEST_F(IdleClientScenario, KeepsItsIdWhileTablesHaveSpace) {
+  write_first_value();
+  for (int write_count = 0; write_count < 3; ++write_count) {
+    for (int read_count = 0; read_count < 30; ++read_count) {
+      read_value_and_wait();
+    }
+    ASSERT_TRUE(execute_request(session_, make_set(Strong, "x", "1")).is_ok());
+  }
+  run_for(1s);
+
+  EXPECT_EQ(get_client_count(), 1);
+}
+
+TEST_F(IdleClientScenario, ReplacesItsIdAfterSuddenMemoryPressure) {
+  write_first_value();
+  wait_for_leader().get_memory_budget().set_limit(MemoryPool::ClientTables, 1);
+  read_until_expiry();
+
+  expect_write_to_survive_failover();
+}
+
+TEST_F(IdleClientScenario, ReplacesItsIdAfterMemoryPressureHasEnded) {
+  write_first_value();
+  wait_for_leader().get_memory_budget().set_limit(MemoryPool::ClientTables, 1);
+  read_until_expiry();
+  set_pool_limit(MemoryPool::ClientTables, 4 * mebibyte);
+  read_value_and_wait();
+  read_value_and_wait();
+
+  expect_write_to_survive_failover();
+}
+
+TEST_F(IdleClientScenario, ReplacesItsIdAfterChangeOfLeader) {
+  write_first_value();
+  SimulatedNode& first_leader = wait_for_leader();
+  first_leader.get_memory_budget().set_limit(MemoryPool::ClientTables, 1);
+  read_until_expiry();
+  first_leader.get_process().set_paused(true);
+  run_for(2s);
+  read_value_and_wait();
+
+  expect_write_to_survive_failover();
+}
+
+// The current period of client_expiry began after the last write, and exceeds a shortened one.
+TEST_F(IdleClientScenario, OutlivesTheLastPromiseOfItsLeader) {
+  write_first_value();
+  const Duration retention = options_.settings.get_min_client_retention();
+  run_for(options_.settings.client_expiry + 2 * retention);
+  wait_for_leader().get_memory_budget().set_limit(MemoryPool::ClientTables, 1);
+  run_for(retention - 1s);
+  EXPECT_EQ(get_client_count(), 1);
+  run_for(2s);
+  EXPECT_EQ(get_client_count(), 0);
+}
+
 TEST_F(AdmissionScenario, RefusesLargePreparesWhileLocksFillTheirPool) {
   options_.shard_count = 2;
   options_.settings.lock_timeout = 2s;

@@ -168,6 +168,19 @@ TEST_F(CapacityScenario, RefusesReadsBeyondTheReplyQueueOfAShard) {
   EXPECT_GT(count_refusals(RefusalReason::ReplyQueue), 0);
 }
 
+// A repeat with several idempotency keys reads one of them while its prepare and its abort are
+// pending.
+TEST_F(CapacityScenario, RepliesForOwnEntriesDisplaceNoRead) {
+  options_.settings.max_waiting_bytes = 8 * kibibyte;
+  start_client();
+  drop_appends();
+  submit_requests(4, [&] { return make_set(Strong, "owner", "pending"); });
+
+  submit_requests(4, [&] { return make_get(Strong, "owner"); });
+
+  EXPECT_EQ(count_refusals(RefusalReason::ReplyQueue), 0);
+}
+
 TEST_F(CapacityScenario, LargeWriteWaitsForTheUnwrittenWalBatchOfItsLeader) {
   options_.settings.max_pending_bytes = 4 * max_usual_request_bytes;
   start_client();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "raft/legacy_entries.h"
 #include "simulator/cluster/change_history.h"
 #include "simulator/entry_faults.h"
 #include "tests/simulator/scenario_fixture.h"
@@ -249,7 +250,12 @@ TEST_F(EntryChecksumScenario, SubscriptionResumesWithGapAfterChangedEntry) {
   session.client->crash_process(Failure::ProcessCrash);
 }
 
-TEST_F(EntryChecksumScenario, FollowerDoesNotStoreChangedAnnouncementOfView) {
+// The parameter says whether the change also removes the checksum.
+class ViewChecksumScenario : public EntryChecksumScenario,
+                             public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ViewChecksumScenario, testing::Bool());
+
+TEST_P(ViewChecksumScenario, FollowerDoesNotStoreChangedAnnouncementOfView) {
   start_replicas();
   std::string changed_view;
   rewrite_messages<Append>([&](Append& append) {
@@ -258,7 +264,8 @@ TEST_F(EntryChecksumScenario, FollowerDoesNotStoreChangedAnnouncementOfView) {
     }
     changed_view = append.pending_view;
     changed_view[1] ^= 1;
-    append.pending_view = changed_view;
+    append.pending_view = changed_view =
+        GetParam() ? make_legacy_entry(changed_view) : changed_view;
     append.run.entries = {};
     append.sequence = 0;
     return true;
@@ -272,20 +279,78 @@ TEST_F(EntryChecksumScenario, FollowerDoesNotStoreChangedAnnouncementOfView) {
   run_for(20ms);
   get_network().end_faults();
 
-  EXPECT_GT(follower_->get_counters().bad_entries, 0);
+  EXPECT_EQ(follower_->get_counters().bad_entries > 0, !GetParam());
   EXPECT_EQ(get_raft(follower_).get_hard_state().announced_view.position, announced_view);
 }
 
-TEST_F(EntryChecksumScenario, EntriesGetChecksumsOnceClusterVersionHasRisen) {
+// The replica has no earlier entry of the term, from which it could infer that one needs a
+// checksum.
+TEST_F(EntryChecksumScenario, FollowerRefusesFirstRunOfTermThatParsesWithoutChecksums) {
+  start_replicas();
+  const Term first_term = get_raft(leader_).get_term();
+  std::string changed_entries;
+  rewrite_messages<Append>([&](Append& append) {
+    if (!changed_entries.empty() || append.shard != first_shard || append.run.term <= first_term) {
+      return false;
+    }
+    append.run.entries = changed_entries =
+        encode_to_string(encode_to_string(Entry{.kind = EntryKind::Marker, .detail = "phantom"}));
+    return true;
+  });
+  const auto refusal_count = count_messages<AppendReply>(
+      [](const Envelope&, const AppendReply& reply) { return reply.bad_index != 0; });
+
+  leader_->stop_process(Failure::ProcessCrash);
+
+  EXPECT_EQ(read_value("owner"), "player:1");
+  EXPECT_EQ(*refusal_count, 1);
+  get_network().end_faults();
+}
+
+// The plain reply would confirm the entry that the follower has not received.
+TEST_F(EntryChecksumScenario, FollowerRefusesKnownEntryWhoseSizeCoversNextEntry) {
+  start_replicas();
+  const LogIndex known_index = get_last_index(leader_);
+  wait_until("the follower has the entry",
+             [&] { return get_last_index(follower_) == known_index; });
+  std::string changed_entries;
+  rewrite_messages<Append>([&](Append& append) {
+    if (!changed_entries.empty() || !append.run.entries.ends_with("player:2")) {
+      return false;
+    }
+    --append.run.previous.index;
+    append.run.entries = changed_entries =
+        encode_to_string("known entry" + std::string(append.run.entries));
+    return true;
+  });
+  const auto refusal_count = count_messages<AppendReply>(
+      [](const Envelope&, const AppendReply& reply) { return reply.bad_index != 0; });
+
+  write_value("owner", "player:2");
+
+  EXPECT_EQ(*refusal_count, 1);
+  get_network().end_faults();
+}
+
+TEST_F(EntryChecksumScenario, MessagesGetChecksumsOnceClusterVersionHasRisen) {
   options_.cluster_version = 3;
   start_replicas();
-  const Log& log = get_raft(leader_).get_log();
-  EXPECT_FALSE(has_entry_checksum(log.get_entry(write_causal_value())));
+  const auto checked_count = count_messages<Append>([](const Envelope&, const Append& append) {
+    return !is_legacy_run(append.run.entries) ||
+           (!append.pending_view.empty() && has_entry_checksum(append.pending_view));
+  });
+  leader_->stop_process(Failure::ProcessCrash);
+  write_value("owner", "player:2");
+  leader_->start_process();
+  EXPECT_EQ(*checked_count, 0);
 
   cluster_->raise_cluster_version();
-  run_for(100ms);
+  write_value("owner", "player:3");
 
-  EXPECT_TRUE(has_entry_checksum(log.get_entry(write_causal_value())));
+  EXPECT_GT(*checked_count, 0);
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    EXPECT_EQ(node.get_counters().bad_entries, 0);
+  }
 }
 
 }  // namespace

@@ -101,6 +101,33 @@ TEST_F(KeyPrefixScenario, LockDelaysCreationUnderPrefix) {
   EXPECT_TRUE(wait_for_reply(creation).is_ok());
 }
 
+// The next leader still has the lock, and would skip the witnesses' record of the creation.
+TEST_F(KeyPrefixScenario, CreationAfterPendingReleaseSurvivesFailover) {
+  const std::string version = read_version();
+  const FilterId filter = stall_decider_parts(tool_);
+  const PendingReply rollback = submit_request(tool_, add_decider(make_rollback(version)));
+  SimulatedNode& leader = wait_for_leader();
+  const LockTable& committed_locks = leader.get_state(first_shard).get_committed().get_locks();
+  wait_until("the prepare has its lock", [&] { return !committed_locks.is_empty(); });
+  wait_for_witness_records(get_followers(), 0);
+  drop_appends();
+  get_network().remove_filter(filter);
+  wait_until("the leader has appended the decision", [&] {
+    return leader.find_replica(first_shard)->get_leader()->get_latest().get_locks().is_empty();
+  });
+  const PendingReply creation = submit_request(player_, make_creation("bag:1"));
+  run_for(5ms);
+  ASSERT_FALSE(committed_locks.is_empty());
+
+  leader.stop_process(Failure::PowerLoss);
+  run_for(1ms);  // The filter drops the Appends that are in flight.
+  get_network().end_faults();
+
+  ASSERT_TRUE(wait_for_reply(creation).is_ok());
+  const std::string key = make_shard_key("bag:1", first_shard, options_.shard_count);
+  EXPECT_EQ(execute_request(tool_, Request().get_field(key, "item")).results.at(0).value, "1");
+}
+
 // The creation has no effect yet, so it has not changed the version.
 TEST_F(KeyPrefixScenario, PreparedCreationFailsRollback) {
   const std::string version = read_version();

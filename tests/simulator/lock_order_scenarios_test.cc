@@ -156,6 +156,28 @@ TEST_F(LockOrderScenario, WoundEndsDeadlockBeforeLimitOfWait) {
   EXPECT_EQ(*abort_count, 0);
 }
 
+// H9: a node has no ticket, so each new connection would cost a handshake with certificates.
+TEST_F(LockOrderScenario, NodeKeepsTheConnectionOfItsLastWound) {
+  start_sessions();
+  const auto wound_count = count_messages<ClientRequest>([](const Envelope&, const auto& request) {
+    return request.cancel_mode == CancelMode::Wound;
+  });
+  const auto end_deadlock = [&] {
+    const int previous_count = *wound_count;
+    for (const PendingReply& reply : start_deadlock()) {
+      EXPECT_TRUE(wait_for_reply(reply).is_ok());
+    }
+    EXPECT_GT(*wound_count, previous_count);
+  };
+  end_deadlock();
+  const auto hello_count =
+      count_messages<Hello>([](const Envelope&, const Hello&) { return true; });
+  run_for(20s);
+  end_deadlock();
+
+  EXPECT_EQ(*hello_count, 0);
+}
+
 TEST_F(LockOrderScenario, WoundEndsWaitOfPartThatArrivesAfterIt) {
   start_sessions();
   const auto wound_count = std::make_shared<int>(0);
@@ -548,6 +570,19 @@ TEST_F(LockOrderScenario, CompletesOnePaymentIntoTwoRecordsPerTwoRoundTrips) {
   EXPECT_GE(report.rate, 1e6 / (2 * options.round_trip_us));
   EXPECT_EQ(report.warm_up_error_count, 0);
   EXPECT_FALSE(report.latencies.contains(ErrorCode::Conflict));
+}
+
+// The clients' estimates of the time differ, so payments arrive out of the order of their start.
+TEST_F(LockOrderScenario, PaymentsThatArriveOutOfOrderStartNoChainOfAborts) {
+  options_.shard_count = 8;
+  start_cluster();
+  // One payment per two round trips, at random times.
+  const ContentionOptions options{.think_time_us = 1'500'000, .warm_up_ms = 0};
+
+  const ContentionReport report = ContentionLoad(*cluster_, options).measure_workload();
+
+  EXPECT_EQ(report.latencies.size(), 1);
+  EXPECT_LT(report.get_latency(ErrorCode::Ok, 0.99), 100ms);
 }
 
 }  // namespace

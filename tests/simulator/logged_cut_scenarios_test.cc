@@ -207,9 +207,11 @@ TEST_F(LoggedCutScenario, StandbyClosesNoCutAndFencedShardSaysSoToItsReader) {
   run_for(1s);
   EXPECT_EQ(count_complete_cuts(), cut_count);
 
-  submit_role_change(wait_for_leader(), first_shard, {ShardRole::Fenced, "second"});
+  const FenceLabel fence{.fence_id = 7, .archive_id = 8, .request_number = 9};
+  submit_role_change(wait_for_leader(), first_shard, {ShardRole::Fenced, "second", fence});
   run_for(1s);
   EXPECT_TRUE(read_last_cut(first_shard).is_fenced);
+  EXPECT_EQ(read_last_cut(first_shard).fence, fence);
   // A feed that does not follow the log ends only at a confirmed leader (Y6).
   ChangeFeed feed(
       {}, {{first_shard, 1}}, /*follows_log=*/false, [](const LoggedWrite&) {},

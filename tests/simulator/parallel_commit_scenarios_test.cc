@@ -254,5 +254,38 @@ TEST_F(ParallelCommitScenario, ReadsOwnTradeThatCarriedCommittedDependency) {
   EXPECT_EQ(wait_for_reply(reply).results.at(0).value, "traded");
 }
 
+TEST_F(ParallelCommitScenario, DiscardsOfSeveralTradesShareOneEntryBesideNextWrite) {
+  start_trader();
+  const SimulatedNode& leader = wait_for_leader();
+  const ControlState& state = leader.get_state(first_shard).get_committed();
+  const Log& log = leader.get_raft_state(first_shard).get_log();
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(execute_request(trader_, make_trade()).is_ok());
+    run_for(40ms);
+    ASSERT_TRUE(execute_request(trader_, make_get(Causal, "item")).is_ok());  // Sends the discard.
+  }
+  run_for(100ms);
+  ASSERT_EQ(state.list_kept_results().size(), 2);
+  const LogIndex last_index = log.get_last_index();
+
+  ASSERT_TRUE(execute_request(trader_, make_set(Causal, "position", "market")).is_ok());
+  run_for(30ms);
+
+  EXPECT_EQ(state.list_kept_results().size(), 0);
+  EXPECT_EQ(log.get_last_index(), last_index + 2);
+}
+
+TEST_F(ParallelCommitScenario, IdleShardDiscardsResultWithoutAskingParticipants) {
+  start_trader();
+  const auto confirmation_count = count_requests(RequestKind::ConfirmRelease);
+  const ControlState& state = wait_for_leader().get_state(first_shard).get_committed();
+
+  ASSERT_TRUE(execute_request(trader_, make_trade()).is_ok());
+  wait_until("the result is kept", [&] { return !state.list_kept_results().empty(); });
+  wait_until("the result is discarded", [&] { return state.list_kept_results().empty(); });
+
+  EXPECT_EQ(*confirmation_count, 0);
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator

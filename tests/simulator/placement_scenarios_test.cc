@@ -330,6 +330,87 @@ TEST_F(PlacementScenario, HotShardGetsNodeToItselfUnlessItsLoadIsBurst) {
   EXPECT_THAT(count_leaderships(), Each(2));
 }
 
+// H11. Node 1 leads the first shard, whose order of succession is that of the node ids.
+class SuccessionScenario : public PlacementScenario {
+ protected:
+  SuccessionScenario() { options_.shard_count = 5; }
+
+  // leaders has the id of each shard's preferred leader.
+  void prefer_leaders(const std::vector<std::uint32_t>& leaders) {
+    for (std::uint32_t shard = 0; shard < options_.shard_count; ++shard) {
+      std::vector<NodeId> placement{NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}};
+      std::swap(placement.front(), placement[leaders[shard] - 1]);
+      cluster_->set_placement(ShardId{shard}, placement);
+    }
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.set_cluster_map(cluster_->get_map());
+    }
+  }
+
+  void start_with_leaders(const std::vector<std::uint32_t>& leaders) {
+    start_with_stored_players();
+    prefer_leaders(leaders);
+    read_players(4s);
+    const std::vector<NodeId>& order = get_node(1).get_raft_state(first_shard).get_placement();
+    ASSERT_THAT(order, ElementsAre(NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}));
+  }
+
+  void expect_warm_failover_to(std::uint32_t id) {
+    ASSERT_EQ(&wait_for_leader(), &get_node(1));
+    const Term term = get_node(1).get_raft_state(first_shard).get_term();
+    get_node(1).stop_process(Failure::PowerLoss);
+    read_players(600ms);  // Idle nodes tick more slowly than the order separates them.
+    EXPECT_EQ(wait_for_leader().get_id(), NodeId{id});
+    EXPECT_EQ(wait_for_leader().get_raft_state(first_shard).get_term(), get_successor(term));
+    EXPECT_EQ(count_cold_players(), 0);
+  }
+};
+
+TEST_F(SuccessionScenario, WarmsSubstituteOfLostSuccessor) {
+  start_with_leaders({1, 2, 3, 4, 5});
+  get_node(2).stop_process(Failure::PowerLoss);
+  read_players(12s);
+  // Node 3 has taken the shard of node 2.
+  ASSERT_THAT(count_leaderships(), ElementsAre(1, 0, 2, 1, 1));
+
+  expect_warm_failover_to(4);
+}
+
+TEST_F(SuccessionScenario, WarmsSubstituteOfFaultySuccessor) {
+  start_with_leaders({1, 3, 3, 4, 5});
+  get_node(2).set_stolen_share(0.6);
+  read_players(15s);
+
+  expect_warm_failover_to(4);
+}
+
+TEST_F(SuccessionScenario, WarmsSubstituteOfCrowdedSuccessorUntilThatEnds) {
+  start_with_leaders({1, 2, 2, 4, 5});
+  read_players(10s);
+  EXPECT_TRUE(get_node(3).find_replica(first_shard)->get_cells().is_ready_to_lead());
+  EXPECT_LT(get_node(4).get_raft_state(first_shard).get_succession_order(NodeId{3}),
+            get_node(4).get_raft_state(first_shard).get_succession_order(NodeId{2}));
+
+  prefer_leaders({1, 2, 3, 4, 5});
+  read_players(16s);
+  EXPECT_FALSE(get_node(3).find_replica(first_shard)->get_cells().is_ready_to_lead());
+  expect_warm_failover_to(2);
+}
+
+TEST_F(SuccessionScenario, WarmSubstitutePrecedesRestartedSuccessor) {
+  start_with_leaders({1, 3, 4, 5, 5});
+  get_node(2).stop_process(Failure::PowerLoss);
+  read_players(10s);
+  filter_messages<WarmRequest>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    return envelope.destination == &get_node(2).get_host();
+  });
+  get_node(2).start_process();
+  read_players(30s);
+  ASSERT_EQ(get_node(2).get_node().get_fitness_monitor().get_fitness(), Fitness::Fit);
+
+  expect_warm_failover_to(3);
+}
+
 class RepeatedPauseScenario : public PlacementScenario,
                               public testing::WithParamInterface<std::uint32_t> {};
 

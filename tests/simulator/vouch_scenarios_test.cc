@@ -1,4 +1,4 @@
-// V2, V7, V10: disks that no other voter can verify.
+// V2, V7, V8, V10: disks that no other voter can verify.
 
 #include <gmock/gmock.h>
 
@@ -55,6 +55,308 @@ TEST_F(VouchScenario, SoleReplicaServesNothingFromOldDiskAfterReboot) {
   node.start_process();
   ASSERT_TRUE(vouch_for_node(node, {.is_former_machine_reset = true}).is_ok());
   EXPECT_EQ(read_value("owner"), "current");
+}
+
+// SP10. Nodes 1 to 3 have the shards {0, 3}, {1, 4} and {2}, of which 4 has the metadata. A node
+// gives away its first shard once it has two more than another node.
+class LostSplitScenario : public VouchScenario {
+ protected:
+  static constexpr ShardId parent_shard{2};
+
+  LostSplitScenario() {
+    options_.replica_count = 1;
+    options_.shard_count = 4;
+    options_.extra_founder_count = 2;
+    options_.has_admin_service = true;
+  }
+
+  void start_and_copy_disk() {
+    start_cluster();
+    write_value("owner", "old", parent_shard);
+    node_ = &wait_for_leader(parent_shard);
+    key_hash_ = get_key_hash(get_key(parent_shard));
+    old_disk_ = node_->get_storage().copy_disk();
+  }
+
+  // Returns the child, once any move that follows the split has ended.
+  ShardId split_shard(ShardId shard, KeyHash first_hash) {
+    const ClusterMap& map = cluster_->get_map();
+    node_->submit_map_change(
+        {.kind = MapChangeKind::SplitShard, .shard = shard, .first_hash = first_hash});
+    wait_until("the split and its moves have ended", [&] {
+      return std::ranges::count(map.split_hashes, first_hash) > 0 && map.moves.empty();
+    });
+    return static_cast<ShardId>(map.placement.size() - 1);
+  }
+
+  void vouch_for_old_disk() {
+    node_->stop_process(Failure::PowerLoss);
+    node_->get_storage().restore_disk(*old_disk_);
+    cluster_->stop_log_checks();
+    node_->start_process();
+    run_for(10s);
+    ASSERT_TRUE(vouch_for_node(*node_, {.is_former_machine_reset = true}).is_ok());
+  }
+
+  SimulatedNode* node_ = nullptr;
+  KeyHash key_hash_ = 0;
+  std::shared_ptr<const DiskImage> old_disk_;
+};
+
+TEST_F(LostSplitScenario, SoleReplicaRepeatsSplitsOfParentAndChild) {
+  start_and_copy_disk();
+  const ShardId child = split_shard(parent_shard, key_hash_ - min_shard_hash_count);
+  const ShardId grandchild = split_shard(child, key_hash_);
+  ASSERT_EQ(&wait_for_leader(parent_shard), node_);
+  ASSERT_EQ(&wait_for_leader(child), node_);
+  ASSERT_EQ(&wait_for_leader(grandchild), node_);
+
+  vouch_for_old_disk();
+
+  EXPECT_EQ(read_value("owner", parent_shard), "old");
+}
+
+TEST_F(LostSplitScenario, ParentThatHasMovedLeavesItsCellsToChild) {
+  start_and_copy_disk();
+  const ShardId child = split_shard(parent_shard, key_hash_);
+  split_shard(parent_shard, key_hash_ - min_shard_hash_count);
+  split_shard(parent_shard, key_hash_ - 2 * min_shard_hash_count);
+  ASSERT_NE(&wait_for_leader(parent_shard), node_);
+  ASSERT_EQ(&wait_for_leader(child), node_);
+
+  vouch_for_old_disk();
+
+  EXPECT_EQ(read_value("owner", parent_shard), "old");
+}
+
+TEST_F(LostSplitScenario, ParentThatHasMovedDoesNotLeadAfterVouch) {
+  start_and_copy_disk();
+  split_shard(parent_shard, key_hash_);
+  split_shard(parent_shard, key_hash_ - min_shard_hash_count);
+  split_shard(parent_shard, key_hash_ - 2 * min_shard_hash_count);
+  ASSERT_NE(&wait_for_leader(parent_shard), node_);
+  const FilterId filter = filter_messages<ShardSignal>(
+      FilterAction::Drop,
+      [](const Envelope&, const ShardSignal& signal) { return signal.kind == SignalKind::Retire; });
+
+  vouch_for_old_disk();
+  run_for(5s);
+  EXPECT_EQ(node_->get_counters().won_elections, 0);
+
+  // The children exist only once the parent is about to be erased, so they need another vouch.
+  get_network().remove_filter(filter);
+  run_for(10s);
+  ASSERT_TRUE(vouch_for_node(*node_, {.is_former_machine_reset = true}).is_ok());
+  EXPECT_EQ(read_value("owner", parent_shard), "old");
+}
+
+TEST_F(LostSplitScenario, ParentLeavesKeysToChildThatHasMoved) {
+  options_.spare_node_count = 1;
+  start_and_copy_disk();
+  const TestSession old_session = open_session();  // Its client does not learn of the split.
+  old_session.client->get_process().set_paused(true);
+  const ShardId child = split_shard(parent_shard, key_hash_);
+  split_shard(parent_shard, key_hash_ - min_shard_hash_count);
+  // All three shards move to a new node, and the parent returns.
+  const ClusterMap& map = cluster_->get_map();
+  node_->submit_map_change({.kind = MapChangeKind::DrainNode,
+                            .node = node_->get_id(),
+                            .new_node = make_map_node(cluster_->get_config().nodes.back())});
+  wait_until(
+      "the node is drained",
+      [&] {
+        return map.moves.empty() &&
+               std::ranges::count(map.placement, std::vector{node_->get_id()}) == 0;
+      },
+      60s);
+  node_->submit_map_change({.kind = MapChangeKind::UndrainNode, .node = node_->get_id()});
+  wait_until("the parent has returned",
+             [&] { return node_->is_leader(parent_shard) && map.moves.empty(); });
+  ASSERT_NE(&wait_for_leader(child), node_);
+  cluster_->check_convergence(20s);
+
+  vouch_for_old_disk();
+  // The write reaches the parent as soon as that leads.
+  rewrite_messages<ShardInfo>([&](ShardInfo& info) {
+    return info.shard == parent_shard && !std::exchange(info.split_hashes, {}).empty();
+  });
+  old_session.client->get_process().set_paused(false);
+  const PendingReply reply =
+      submit_request(old_session, make_set(Consistency::Strong, "owner", "new", parent_shard));
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  run_for(5s);
+  EXPECT_EQ(read_value("owner", parent_shard), "new");
+  EXPECT_NE(&wait_for_leader(child), node_);
+  EXPECT_EQ(node_->get_counters().won_elections, 1);
+}
+
+// V8. A majority of the first view returns on old disks, after its replicas have moved.
+class MovedShardScenario : public VouchScenario {
+ protected:
+  // No leader reaches the old disks, as if the present replicas were paused.
+  void move_shards_and_restore_disks(std::uint32_t replica_count) {
+    const std::uint32_t moved_count = replica_count / 2 + 1;
+    options_.replica_count = replica_count;
+    options_.spare_node_count = moved_count;
+    start_cluster();
+    write_value("owner", "old");
+    std::vector<std::shared_ptr<const DiskImage>> old_disks;
+    for (std::uint32_t id = 1; id <= moved_count; ++id) {
+      old_nodes_.push_back(&get_node(id));
+      old_disks.push_back(get_node(id).get_storage().copy_disk());
+    }
+    for (std::uint32_t id = 1; id <= moved_count; ++id) {
+      replace_node(get_node(id), get_node(replica_count + id));
+    }
+    cluster_->complete_moves();
+    write_value("owner", "new");
+    filters_.push_back(filter_messages<ShardSignal>(
+        FilterAction::Drop, [](const Envelope&, const ShardSignal&) { return true; }));
+    for (std::uint32_t index = 0; index < moved_count; ++index) {
+      old_nodes_[index]->stop_process(Failure::PowerLoss);
+      old_nodes_[index]->get_storage().restore_disk(*old_disks[index]);
+      old_nodes_[index]->forget_cluster_map();
+    }
+  }
+
+  void start_old_nodes() {
+    for (SimulatedNode* node : old_nodes_) {
+      node->start_process();
+    }
+  }
+
+  FilterId filter_maps(FilterAction action) {
+    return filter_messages<IdentityReply>(
+        action, [](const Envelope&, const IdentityReply&) { return true; });
+  }
+
+  void vouch_for_old_nodes(const VouchRequest& request = {.is_former_machine_reset = true}) {
+    for (SimulatedNode* node : old_nodes_) {
+      (void)vouch_for_node(*node, request);
+    }
+  }
+
+  void expect_old_disks_unused() {
+    run_for(10s);
+    for (SimulatedNode* node : old_nodes_) {
+      EXPECT_NE(get_trust(*node), Trust::Verified);
+      EXPECT_FALSE(node->is_leader(first_shard));
+    }
+    for (const FilterId filter : filters_) {
+      get_network().remove_filter(filter);
+    }
+    for (SimulatedNode* node : old_nodes_) {
+      wait_until("the old replica is erased",
+                 [&] { return node->get_raft_state(first_shard).is_inactive(); });
+    }
+    EXPECT_EQ(read_value("owner"), "new");
+  }
+
+  void check_vouch_after_move(std::uint32_t replica_count) {
+    move_shards_and_restore_disks(replica_count);
+    start_old_nodes();
+    run_for(5s);
+    vouch_for_old_nodes();
+    expect_old_disks_unused();
+  }
+
+  // The old node leads, since no other node has told it of the move.
+  void check_revocation_by_later_map() {
+    move_shards_and_restore_disks(1);
+    cluster_->stop_log_checks();
+    get_node(2).get_process().set_paused(true);
+    start_old_nodes();
+    run_for(5s);
+    if (!options_.settings.trust_disks_after_reboot) {
+      vouch_for_old_nodes();
+    }
+    wait_until("the old disk leads", [&] { return get_node(1).is_leader(first_shard); });
+    get_node(2).get_process().set_paused(false);
+    get_node(1).set_cluster_map(cluster_->get_map());
+    expect_old_disks_unused();
+  }
+
+  std::vector<SimulatedNode*> old_nodes_;
+  std::vector<FilterId> filters_;
+};
+
+TEST_F(MovedShardScenario, VouchSkipsSoleReplica) { check_vouch_after_move(1); }
+
+TEST_F(MovedShardScenario, VouchSkipsTwoOfThreeReplicas) { check_vouch_after_move(3); }
+
+TEST_F(MovedShardScenario, VouchSkipsThreeOfFiveReplicas) { check_vouch_after_move(5); }
+
+TEST_F(MovedShardScenario, UncheckedVouchAndSettingSkipSoleReplica) {
+  options_.settings.trust_disks_after_reboot = true;
+  move_shards_and_restore_disks(1);
+  start_old_nodes();
+  run_for(5s);
+  vouch_for_old_nodes({.is_former_machine_reset = true, .is_unchecked = true});
+  expect_old_disks_unused();
+}
+
+TEST_F(MovedShardScenario, VouchWaitsForMapsOfOtherNodes) {
+  move_shards_and_restore_disks(3);
+  const FilterId filter = filter_maps(FilterAction::Stall);
+  start_old_nodes();
+  vouch_for_old_nodes();
+  run_for(options_.settings.failure_timeout);
+  EXPECT_EQ(get_trust(get_node(1)), Trust::Unverified);
+  get_network().remove_filter(filter);
+  expect_old_disks_unused();
+}
+
+TEST_F(MovedShardScenario, PendingVouchEndsWithLaterMap) {
+  move_shards_and_restore_disks(3);
+  const FilterId filter = filter_maps(FilterAction::Drop);
+  start_old_nodes();
+  vouch_for_old_nodes({});
+  ASSERT_TRUE(get_node(1).get_node().get_disk_voucher().is_vouch_pending(first_shard));
+  get_network().remove_filter(filter);
+  for (SimulatedNode* node : old_nodes_) {
+    node->set_cluster_map(cluster_->get_map());
+  }
+  run_for(DiskVoucher::min_run_time);
+  expect_old_disks_unused();
+}
+
+TEST_F(MovedShardScenario, LaterMapRevokesVouch) { check_revocation_by_later_map(); }
+
+TEST_F(MovedShardScenario, LaterMapRevokesVouchOfSetting) {
+  options_.settings.trust_disks_after_reboot = true;
+  check_revocation_by_later_map();
+}
+
+// The source is the only voter of the data shard and of the metadata shard, and is not placed.
+TEST_F(VouchScenario, VouchReleasesSourceOfMovesAfterPowerLoss) {
+  options_.replica_count = 1;
+  options_.spare_node_count = 1;
+  options_.has_admin_service = true;
+  start_cluster();
+  write_value("owner", "player:42");
+  const ShardId metadata_shard{options_.shard_count};
+  const FilterId data_filter = drop_appends(first_shard, {&get_node(2)});
+  const FilterId metadata_filter = drop_appends(metadata_shard, {&get_node(2)});
+  get_node(1).submit_map_change({.kind = MapChangeKind::DrainNode,
+                                 .node = NodeId{1},
+                                 .new_node = make_map_node(cluster_->get_config().nodes.back())});
+  wait_until("both shards are moving", [&] {
+    return cluster_->get_map().is_move_source(first_shard, NodeId{1}) &&
+           cluster_->get_map().is_move_source(metadata_shard, NodeId{1});
+  });
+  run_for(2s);
+  reboot_node(get_node(1));
+  reboot_node(get_node(2));
+  get_network().remove_filter(data_filter);
+  get_network().remove_filter(metadata_filter);
+  run_for(5s);
+  ASSERT_EQ(cluster_->find_leader(metadata_shard), nullptr);
+
+  ASSERT_TRUE(vouch_for_node(get_node(1), {.is_former_machine_reset = true}).is_ok());
+  wait_until("the moves have ended", [&] { return cluster_->get_map().moves.empty(); });
+  EXPECT_EQ(&wait_for_leader(), &get_node(2));
+  EXPECT_EQ(read_value("owner"), "player:42");
 }
 
 TEST_F(VouchScenario, SoleReplicaThatRestartedBeforeCreationNeedsNoVouch) {

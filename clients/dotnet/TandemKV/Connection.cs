@@ -142,12 +142,24 @@ namespace TandemKV
                 }
                 lock (StateLock)
                 {
-                    for (int index = 0; index < events.Count && !isClosed; ++index)
-                    {
-                        DispatchEvent(events[index]);
-                    }
+                    events.ForEach(TakeCall);
+                }
+                // Without the lock, which the continuations need for their next requests.
+                for (int index = 0; index < events.Count && !isClosed; ++index)
+                {
+                    DispatchEvent(events[index]);
                 }
                 events.Clear();
+            }
+        }
+
+        // Needs StateLock.
+        private void TakeCall(Event next)
+        {
+            if (next.Kind == EventKind.Reply)
+            {
+                calls.Remove(next.CallId, out next.Call);
+                next.Call.RecordInterruption(next);
             }
         }
 
@@ -155,17 +167,19 @@ namespace TandemKV
         {
             if (next.Kind == EventKind.Reply)
             {
-                calls.Remove(next.CallId, out PendingCall call);
-                call.Complete(next);
+                next.Call.Complete(next);
             }
             else if (next.Kind == EventKind.Closed)
             {
-                isClosed = true;
-                foreach (PendingCall call in calls.Values)
+                lock (StateLock)
                 {
-                    call.Complete(MakeClosedEvent());
+                    isClosed = true;
+                    foreach (PendingCall call in calls.Values)
+                    {
+                        call.Complete(MakeClosedEvent());
+                    }
+                    calls.Clear();
                 }
-                calls.Clear();
             }
             else
             {

@@ -14,6 +14,7 @@ namespace TandemKV
         public TandemKVException Failure;
         public long[] LostWrites;
         public Notification[] Notifications;
+        public PendingCall Call; // Of a reply.
     }
 
     // Reads the events of tandemkv/batch.h from the library's memory.

@@ -35,6 +35,15 @@ namespace TandemKV
             ConvertToTextAsync(WaitAsync(cancellationToken)).Unwrap();
 
         // Needs the connection's lock.
+        internal void RecordInterruption(Event result)
+        {
+            if (result.Failure != null && result.Failure.InterruptedBy != 0)
+            {
+                result.Failure.InterruptedSession = session;
+                session.AddFailure(result.Failure, result.LostWrites);
+            }
+        }
+
         internal void Complete(Event result)
         {
             Notifications = result.Notifications;
@@ -42,11 +51,6 @@ namespace TandemKV
             {
                 outcome.SetResult(result.Reply);
                 return;
-            }
-            if (result.Failure.InterruptedBy != 0)
-            {
-                result.Failure.InterruptedSession = session;
-                session.AddFailure(result.Failure, result.LostWrites);
             }
             outcome.SetException(result.Failure);
             // A call needs no wait, so this keeps it out of TaskScheduler.UnobservedTaskException.

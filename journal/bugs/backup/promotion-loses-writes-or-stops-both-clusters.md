@@ -23,5 +23,20 @@ A [model-labelled run of the documented procedures](../../testing/operator-run-0
 | Let the command catch the standby up itself before the fence | It and the appliers would invalidate each other's cursors, and both would start their steps again |
 | Refuse a standby whose cut is before the first manifest | Its segments can still exist, and a disaster is no time for a needless refusal |
 
-Two limits remain. If the command's clock is behind by more than the time since an `unfence`, and the archivers are as far behind, an old fenced cut passes.
-And a switchover that was abandoned after the choice of its cut finishes at that cut if the old archive's archivers run again, which the manual forbids.
+## The proof without a clock
+
+That fix left two losses, each with exit status 0. If the command's clock was behind by more than the time since an `unfence`, and the archivers were as far behind, an old fenced cut passed.
+And a repeat of a switchover that had chosen its cut finished there, although the primary had been unfenced since.
+
+Each switchover now creates a numbered *fence request* in the archive. An archiver stores that number in every shard's role, and Cut entries copy it, so a cut with the number follows the start of the command.
+The role also has a random id that stays the same until an `unfence`. A repeat compares the ids of the chosen cut with those of a new one. The clock only decides when the fence begins.
+
+| Option | Why not |
+|---|---|
+| The archiver answers with an object that has the shards' log indexes | A deposed leader can report an old role. An entry in the log needs no such argument |
+| Require every manifest since the chosen one to be fenced | An `unfence`, a write and a fence fit between two cuts |
+| The request's number as the fence's id | A restarted archiver applies the same request again after an `unfence` |
+| Also replace the first wait by a request | A SetRole entry pauses a primary's requests for a commit, for a wait that only serves availability |
+
+At first, a process applied each request once, so that an `unfence` would last. A model-labelled operator with only the manual then unfenced beside a running archiver and promoted without `--planned`: both clusters served, and the standby lacked 148 writes after 16 s.
+An archiver now tests the roles every second for as long as its archive has a promotion. Writes between an `unfence` and that test stay on the primary, and make a repeat of `--planned` fail.

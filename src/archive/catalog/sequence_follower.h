@@ -25,13 +25,16 @@ class SequenceFollower {
   [[nodiscard]] bool is_recent() const { return std::chrono::steady_clock::now() <= expiry_time_; }
 
   // Creates the object after the last one that it has seen. If that exists, it reads the new ones.
-  // Precondition: is_recent().
+  // Call it only if is_recent().
   Status create_next_object(Index index) {
     const auto start_time = std::chrono::steady_clock::now();
     const Result<bool> is_created =
         catalog_.create_object(make_numbered_name(directory_, last_.number + 1), index);
     if (!is_created.is_ok() || !*is_created) {
       return is_created.is_ok() ? read_new_objects() : is_created.get_status();
+    }
+    if (!is_recent()) {
+      return check_late_creation(last_.number + 1);
     }
     last_ = {last_.number + 1, std::move(index)};
     expiry_time_ = start_time + max_observation_age;
@@ -59,6 +62,17 @@ class SequenceFollower {
   }
 
  private:
+  // The process was paused, so a pruning may have deleted the number and what its object names.
+  Status check_late_creation(std::uint64_t number) {
+    const Status status = read_new_objects();
+    const Result<std::uint64_t> first_number =
+        status.is_ok() ? catalog_.find_first_number(directory_) : status;
+    if (first_number.is_ok() && *first_number == number && last_.number > number) {
+      return catalog_.get_store().delete_object(make_numbered_name(directory_, number));
+    }
+    return first_number.get_status();
+  }
+
   ArchiveCatalog& catalog_;
   const std::string directory_;
   NumberedIndex<Index> last_;

@@ -43,6 +43,11 @@ bool ManifestIndex::is_fenced() const {
   return std::ranges::all_of(shards, [](const Shard& item) { return item.cut.detail.is_fenced; });
 }
 
+const ManifestIndex::Shard& ManifestIndex::get_source_shard(const Shard& later_item) const {
+  return *std::ranges::lower_bound(shards, later_item.cut.detail.hashes.first, {},
+                                   [](const Shard& item) { return item.cut.detail.hashes.last; });
+}
+
 Status check_manifest(const ManifestIndex& manifest) {
   constexpr std::uint64_t hash_count = std::uint64_t{1} << 32;
   std::uint64_t next_hash = 0;

@@ -17,6 +17,7 @@ namespace tandemkv {
 
 inline constexpr std::string_view archive_identity_name = "identity";
 inline constexpr std::string_view promotion_name = "promotion";
+inline constexpr std::string_view fence_request_directory = "fences";
 inline constexpr std::string_view manifest_directory = "manifests";
 inline constexpr std::string_view renewal_directory = "renewals";
 inline constexpr std::string_view segment_directory = "segments";
@@ -40,6 +41,13 @@ struct PromotionIndex {
   ClusterId standby_cluster_id = ClusterId::None;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.standby_cluster_id); }
+};
+
+// CB14: makes the archivers fence their cluster again, with its number in the FenceLabel.
+struct FenceRequestIndex {
+  std::int64_t time_ms = 0;  // For an audit.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.time_ms); }
 };
 
 // How the shards are divided among the archivers.
@@ -193,6 +201,8 @@ struct ManifestIndex {
   [[nodiscard]] std::int64_t get_latest_time_ms() const;
   [[nodiscard]] bool is_time_precise() const;
   [[nodiscard]] bool is_fenced() const;
+  // Splits only divide ranges, so this is the shard of a later manifest's item, or its ancestor.
+  [[nodiscard]] const Shard& get_source_shard(const Shard& later_item) const;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.epoch, self.shards, self.strong_only_fields, self.partitioning, self.gap_count);
   }
@@ -202,8 +212,8 @@ struct ManifestIndex {
 // own every hash exactly once. Call it before writing a manifest, and after reading one.
 Status check_manifest(const ManifestIndex& manifest);
 
-// Of a manifest, renewal or segment. Names sort as their numbers do, and each subdirectory of
-// directory has at most 4,096.
+// Of a manifest, renewal, fence request or segment. Names sort as their numbers do, and each
+// subdirectory of directory has at most 4,096.
 std::string make_numbered_name(std::string_view directory, std::uint64_t number);
 // Parses the last component of such a name, or the start of that of a base's directory.
 std::optional<std::uint64_t> parse_name_number(std::string_view component);

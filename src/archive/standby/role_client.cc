@@ -86,7 +86,7 @@ Status RoleClient::change_role(ShardId shard, RoleState& state, RoleDetail detai
   return {};
 }
 
-Status set_cluster_role(RoleClient& client, ShardRole role) {
+Status set_cluster_role(RoleClient& client, ShardRole role, std::optional<FenceLabel> request) {
   const Result<ShardTable> table = client.fetch_shard_table();
   if (!table.is_ok()) {
     return table.get_status();
@@ -99,10 +99,17 @@ Status set_cluster_role(RoleClient& client, ShardRole role) {
       status =
           make_error(ErrorCode::InvalidArgument,
                      "shard {} is of a standby, which only a promotion makes consistent", shard);
-    } else if (status.is_ok() && state->detail.role != role) {
+    } else if (status.is_ok() &&
+               (state->detail.role != role ||
+                (request && !state->detail.fence.has_applied_request(*request)))) {
       // A promoted cluster must stay recognizable as one.
       StandbyCursor cursor = decode_standby_cursor(state->detail.cursor).value_or(StandbyCursor());
-      status = client.change_role(shard, *state, {role, encode_new_cursor(cursor)});
+      FenceLabel fence = request.value_or(FenceLabel());
+      if (role == ShardRole::Fenced) {
+        fence.fence_id =
+            state->detail.role == role ? state->detail.fence.fence_id : make_random_seed();
+      }
+      status = client.change_role(shard, *state, {role, encode_new_cursor(cursor), fence});
     }
     first_error = first_error.is_ok() ? status : first_error;
   }

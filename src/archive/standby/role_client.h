@@ -3,6 +3,7 @@
 #include <chrono>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "cluster/admin/admin_client.h"
 #include "cluster/cluster_map.h"
@@ -38,6 +39,7 @@ class RoleClient {
 };
 
 // CB14: gives every shard the role, as far as it has a leader. The result names one that has not.
-Status set_cluster_role(RoleClient& client, ShardRole role);
+// request is the fence request that an archiver applies, without a fence_id.
+Status set_cluster_role(RoleClient& client, ShardRole role, std::optional<FenceLabel> request = {});
 
 }  // namespace tandemkv

@@ -16,7 +16,7 @@ namespace {
 constexpr std::chrono::milliseconds promotion_poll_interval(100);
 
 // CB14. Only one standby can create the object.
-Status request_fence(StandbyShards& standby) {
+Status claim_archive(StandbyShards& standby) {
   ArchiveCatalog& catalog = standby.get_pool().get_catalog();
   const std::string name(promotion_name);
   const ClusterId cluster_id = standby.get_client().get_admin().find_cluster_id();
@@ -44,27 +44,27 @@ Result<Manifest> find_final_manifest(StandbyShards& standby, PromotionKind kind)
   return manifest;
 }
 
-// Returns the number of the last cut, once that satisfies is_accepted.
-Result<std::uint64_t> wait_for_cut(StandbyShards& standby,
-                                   const std::function<bool(const Manifest&)>& is_accepted) {
+// Returns the last cut, once that satisfies is_accepted.
+Result<Manifest> wait_for_cut(StandbyShards& standby,
+                              const std::function<bool(const Manifest&)>& is_accepted) {
   SequenceFollower<ManifestIndex> manifests(standby.get_pool().get_catalog(), manifest_directory);
   for (;; std::this_thread::sleep_for(promotion_poll_interval)) {
     if (Status status = manifests.read_new_objects(); !status.is_ok()) {
       return status;
     }
     if (is_accepted(manifests.get_last())) {
-      return manifests.get_last().number;
+      return manifests.get_last();
     }
   }
 }
 
-// A fenced cut from before the call proves nothing, since the primary may have been unfenced. The
-// wait also keeps the primary serving while an archiver or an applier is down or behind.
+// Keeps the primary serving while an archiver or an applier is down or behind. A wrong clock can
+// only change the time of the fence.
 Status wait_until_current(StandbyShards& standby, std::uint64_t earlier_number,
                           const ProgressHandler& report_progress) {
   using enum StandbyStage;
   const std::int64_t start_time_ms = read_unix_time_ms();
-  const Result<std::uint64_t> number = wait_for_cut(standby, [&](const Manifest& manifest) {
+  const Result<Manifest> recent = wait_for_cut(standby, [&](const Manifest& manifest) {
     report_progress(
         fmt::format("waiting for a cut after {}, which needs `archive run` for every part",
                     format_archive_time(start_time_ms)));
@@ -72,15 +72,15 @@ Status wait_until_current(StandbyShards& standby, std::uint64_t earlier_number,
            manifest.index.get_earliest_time_ms() > start_time_ms;
   });
   const auto is_behind = [&](const StandbyShard* shard) {
-    return shard->cursor.manifest_number < *number;
+    return shard->cursor.manifest_number < recent->number;
   };
-  Status status = number.get_status();
+  Status status = recent.get_status();
   // The appliers have exited if an earlier command has taken a shard from them.
   while (status.is_ok() && standby.select_stages(Promoting).empty() &&
          std::ranges::any_of(standby.select_stages(), is_behind)) {
     report_progress(fmt::format(
         "waiting for the standby to reach cut:{}, which needs `standby follow` for every part",
-        *number));
+        recent->number));
     std::this_thread::sleep_for(promotion_poll_interval);
     status = standby.read_shards();
     status = status.is_ok() ? find_final_manifest(standby, PromotionKind::Switchover).get_status()
@@ -89,28 +89,86 @@ Status wait_until_current(StandbyShards& standby, std::uint64_t earlier_number,
   return status;
 }
 
-// The appliers still run meanwhile. A standby that cannot finish must not fence the primary.
-Status prepare_promotion(StandbyShards& standby, PromotionKind kind,
-                         const ProgressHandler& report_progress) {
-  const Result<Manifest> manifest = find_final_manifest(standby, kind);
-  if (!manifest.is_ok()) {
-    return manifest.get_status();
+// CB14. Returns a cut that follows a fence from after the call. An earlier fence proves nothing,
+// since the primary may have been unfenced.
+Result<Manifest> fence_primary(StandbyShards& standby, const ProgressHandler& report_progress) {
+  ArchiveCatalog& catalog = standby.get_pool().get_catalog();
+  Status status = claim_archive(standby);
+  const Result<std::uint64_t> last_number =
+      status.is_ok() ? catalog.find_last_number(fence_request_directory) : status;
+  if (!last_number.is_ok()) {
+    return last_number.get_status();
   }
-  Status status = check_pending_logs(standby, standby.select_stages(), *manifest, report_progress);
+  const FenceLabel request{.archive_id = catalog.get_identity().archive_id,
+                           .request_number = *last_number + 1};
+  // A request that another command has created since the listing serves as well.
+  status = catalog
+               .create_object(make_numbered_name(fence_request_directory, request.request_number),
+                              FenceRequestIndex{read_unix_time_ms()})
+               .get_status();
+  const auto has_applied_request = [&](const Manifest& last) {
+    report_progress("waiting for the archivers to fence the primary, and for the next cut");
+    return last.number != 0 && std::ranges::all_of(last.index.shards, [&](const auto& item) {
+             return item.cut.detail.fence.has_applied_request(request);
+           });
+  };
+  return status.is_ok() ? wait_for_cut(standby, has_applied_request) : status;
+}
+
+// CB14. A cut that an earlier command has chosen lacks no write only if its fence has lasted.
+Status check_fence_continuity(StandbyShards& standby, const Manifest& recent) {
+  const std::uint64_t number = standby.select_stages().front()->cursor.final_number;
+  if (number == 0 || number >= recent.number) {
+    return {};
+  }
+  const Result<Manifest> chosen =
+      select_manifest(standby.get_pool().get_catalog(), {.manifest_number = number});
+  const auto has_other_fence = [&](const ManifestIndex::Shard& item) {
+    return item.cut.detail.fence.fence_id !=
+           chosen->index.get_source_shard(item).cut.detail.fence.fence_id;
+  };
+  if (chosen.is_ok() && std::ranges::any_of(recent.index.shards, has_other_fence)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the primary was unfenced after cut:{}, which an earlier promotion has "
+                      "chosen; a switchover needs a new archive and a new standby",
+                      number);
+  }
+  return chosen.get_status();
+}
+
+// Returns the last cut, if the standby can reach it.
+Result<Manifest> check_final_manifest(StandbyShards& standby, PromotionKind kind,
+                                      const ProgressHandler& report_progress) {
+  Result<Manifest> manifest = find_final_manifest(standby, kind);
+  const Status status = manifest.is_ok() ? check_pending_logs(standby, standby.select_stages(),
+                                                              *manifest, report_progress)
+                                         : Status();
   if (!status.is_ok()) {
     return make_error(status.code, "the standby cannot reach {}: {}", describe_manifest(*manifest),
                       status.message);
   }
-  if (kind != PromotionKind::Switchover) {
-    return kind == PromotionKind::Failover ? request_fence(standby) : status;
+  return manifest;
+}
+
+// The appliers still run meanwhile. A standby that cannot finish must not fence the primary.
+// For a switchover, it returns the cut of fence_primary.
+Result<Manifest> prepare_promotion(StandbyShards& standby, PromotionKind kind,
+                                   const ProgressHandler& report_progress) {
+  const bool is_cut_chosen = standby.select_stages().front()->cursor.final_number != 0;
+  if (is_cut_chosen && kind != PromotionKind::Switchover) {
+    return Manifest();
   }
-  status = wait_until_current(standby, manifest->number, report_progress);
-  status = status.is_ok() ? request_fence(standby) : status;
-  const auto is_fenced = [&](const Manifest& last) {
-    report_progress("waiting for the archivers to fence the primary, and for the next cut");
-    return last.index.is_fenced();
-  };
-  return status.is_ok() ? wait_for_cut(standby, is_fenced).get_status() : status;
+  Result<Manifest> manifest = is_cut_chosen ? read_last_manifest(standby.get_pool().get_catalog())
+                                            : check_final_manifest(standby, kind, report_progress);
+  if (!manifest.is_ok() || kind == PromotionKind::Drill) {
+    return manifest;
+  }
+  if (kind == PromotionKind::Failover) {
+    const Status status = claim_archive(standby);
+    return status.is_ok() ? manifest : status;
+  }
+  const Status status = wait_until_current(standby, manifest->number, report_progress);
+  return status.is_ok() ? fence_primary(standby, report_progress) : status;
 }
 
 // No command can add a guarantee to a cut that an earlier one has chosen.
@@ -148,7 +206,8 @@ Result<Manifest> choose_final_manifest(StandbyShards& standby, PromotionKind kin
   return status.is_ok() ? manifest : status;
 }
 
-Status attempt_promotion(StandbyShards& standby, PromotionKind kind, bool& is_prepared,
+Status attempt_promotion(StandbyShards& standby, PromotionKind kind,
+                         std::optional<Manifest>& prepared_cut,
                          const ProgressHandler& report_progress) {
   using enum StandbyStage;
   Status status = standby.read_shards();
@@ -165,12 +224,16 @@ Status attempt_promotion(StandbyShards& standby, PromotionKind kind, bool& is_pr
     return standby.select_stages().front()->cursor;
   };
   status = check_final_kind(get_first_cursor(), kind);
-  // An interrupted switchover may have been abandoned, also after the choice of its cut.
-  if (status.is_ok() && !is_prepared && standby.select_stages(Promoted).empty() &&
-      (get_first_cursor().final_number == 0 || kind == PromotionKind::Switchover)) {
-    status = prepare_promotion(standby, kind, report_progress);
-    is_prepared = status.is_ok();
-    status = status.is_ok() ? check_final_kind(get_first_cursor(), kind) : status;
+  if (status.is_ok() && !prepared_cut) {
+    Result<Manifest> manifest = prepare_promotion(standby, kind, report_progress);
+    if (!manifest.is_ok()) {
+      return manifest.get_status();
+    }
+    prepared_cut = std::move(*manifest);
+    status = check_final_kind(get_first_cursor(), kind);
+  }
+  if (status.is_ok() && kind == PromotionKind::Switchover) {
+    status = check_fence_continuity(standby, *prepared_cut);
   }
   if (!standby.select_stages(Following, Promoting).empty()) {
     status = status.is_ok()
@@ -197,8 +260,9 @@ Status attempt_promotion(StandbyShards& standby, PromotionKind kind, bool& is_pr
 
 Result<StandbyCursor> promote_standby(StandbyShards& standby, PromotionKind kind,
                                       const ProgressHandler& report_progress) {
-  for (bool is_prepared = false;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
-    const Status status = attempt_promotion(standby, kind, is_prepared, report_progress);
+  for (std::optional<Manifest> prepared_cut;;
+       std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    const Status status = attempt_promotion(standby, kind, prepared_cut, report_progress);
     if (status.code != ErrorCode::Conflict) {
       return status.is_ok() ? Result(standby.select_stages().front()->cursor) : status;
     }

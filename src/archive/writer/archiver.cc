@@ -46,14 +46,21 @@ Status enable_cuts(AdminClient& admin, const ClusterMap& map) {
   return set_stored_settings(admin, {"settings.cut_interval=1s"}).get_status();
 }
 
-// CB14. Every part does it for all shards, since the others may be down.
-Status fence_after_promotion(ArchiveCatalog& catalog, RoleClient& client, bool& is_fenced) {
+// CB14. Every part does it for all shards, since the others may be down. It never stops, since
+// both clusters would serve after a `standby unfence`.
+Status fence_after_promotion(ArchiveCatalog& catalog, RoleClient& client, bool& has_logged) {
   const auto promotion = catalog.find_object<PromotionIndex>(std::string(promotion_name));
   if (!promotion.is_ok() || !*promotion) {
     return promotion.get_status();
   }
-  Status status = set_cluster_role(client, ShardRole::Fenced);
-  if (is_fenced = status.is_ok(); is_fenced) {
+  const Result<std::uint64_t> number = catalog.find_last_number(fence_request_directory);
+  if (!number.is_ok()) {
+    return number.get_status();
+  }
+  Status status = set_cluster_role(
+      client, ShardRole::Fenced,
+      FenceLabel{.archive_id = catalog.get_identity().archive_id, .request_number = *number});
+  if (status.is_ok() && !std::exchange(has_logged, true)) {
     spdlog::warn("the cluster is fenced, since its standby {} takes over",
                  format_cluster_id((*promotion)->index.standby_cluster_id));
   }
@@ -99,11 +106,10 @@ Status Archiver::start_threads(AdminClient& admin) {
       });
   tasks_.start_thread(
       [this, client = RoleClient(admin, 1s), catalog = root->open_sibling()]() mutable {
-        bool is_fenced = false;
+        bool has_logged = false;
         tasks_.repeat_step("test for a promotion", 1s, [&]() -> Result<bool> {
           client.get_admin().poll_connections();
-          const Status status =
-              is_fenced ? Status() : fence_after_promotion(catalog, client, is_fenced);
+          const Status status = fence_after_promotion(catalog, client, has_logged);
           return status.is_ok() ? Result(false) : status;
         });
       });

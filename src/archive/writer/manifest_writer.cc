@@ -9,13 +9,10 @@
 namespace tandemkv {
 namespace {
 
-// Splits only divide ranges, and a child continues the indexes of its parent.
+// A child continues the indexes of its parent.
 bool has_gap(const ManifestIndex& earlier, const ManifestIndex& later) {
   return !earlier.shards.empty() && std::ranges::any_of(later.shards, [&](const auto& item) {
-    const auto source = std::ranges::lower_bound(
-        earlier.shards, item.cut.detail.hashes.first, {},
-        [](const ManifestIndex::Shard& candidate) { return candidate.cut.detail.hashes.last; });
-    return item.gapless_index > source->cut.index + 1;
+    return item.gapless_index > earlier.get_source_shard(item).cut.index + 1;
   });
 }
 

@@ -22,7 +22,7 @@ inline constexpr Duration default_admin_timeout = std::chrono::seconds(2);
 // In the error of a call that has timed out.
 inline constexpr std::string_view admin_timeout_message = "no reply within";
 
-// docs/operations.md lists the commands.
+// src/node/admin/README.md lists the commands.
 struct AdminCall {
   NodeId node = NodeId::None;
   std::string command;

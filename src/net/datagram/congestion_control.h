@@ -23,10 +23,12 @@ class CongestionControl {
   static constexpr std::uint32_t max_window_bytes = 64 * max_packet_bytes;
 
   [[nodiscard]] std::uint32_t get_window_bytes() const { return window_bytes_; }
-  [[nodiscard]] Duration get_timeout() const {
+  [[nodiscard]] Duration get_base_timeout() const {
     const Duration round_trip(smoothed_round_trip_us_ + 4 * round_trip_deviation_us_);
-    return std::min((std::max(round_trip, ack_delay) + ack_delay) * (1 << backoff_count_),
-                    max_timeout);
+    return std::max(round_trip, ack_delay) + ack_delay;
+  }
+  [[nodiscard]] Duration get_timeout() const {
+    return std::min(get_base_timeout() * (1 << backoff_count_), max_timeout);
   }
 
   // Only a sample ends the backoff. Otherwise a round trip above the timeout is never measured.
@@ -56,6 +58,9 @@ class CongestionControl {
     }
     window_bytes_ = min_window_bytes;
     loss_time_ = now;
+    double_timeout();
+  }
+  void double_timeout() {
     backoff_count_ = std::min<std::uint8_t>(backoff_count_ + 1, max_backoff_count);
   }
   // For output while nothing is in flight. After a pause, the window says little about the path.

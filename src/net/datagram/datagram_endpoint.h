@@ -40,7 +40,7 @@ class DatagramHandler {
   virtual void handle_stream_input(ConnectionId owner, std::string_view bytes) = 0;
   // write_bytes may take more, or the stream holds less memory.
   virtual void handle_stream_writable(ConnectionId owner) = 0;
-  // A client's retransmission timer has expired, for the first time since an acknowledgement.
+  // A client's retransmission timer has expired, with no retransmission since an acknowledgement.
   virtual void handle_stream_stall(ConnectionId owner) = 0;
   // The stream is gone. If handle_stream_open was not called, none of its bytes were sent.
   virtual void handle_stream_end(ConnectionId owner, StreamEnd reason) = 0;

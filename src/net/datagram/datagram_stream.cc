@@ -13,6 +13,14 @@ constexpr std::size_t max_unreported_bytes = 4 * max_packet_bytes;
 // More copies of a notice would only fill the socket of a client that does not run its loop.
 constexpr Duration stalled_client_interval = std::chrono::minutes(1);
 
+std::uint64_t hash_address(const DatagramAddress& address) {
+  std::uint64_t hash = std::uint64_t{address.scope_id} << 32 | address.port;
+  for (const std::uint8_t byte : address.host) {
+    hash = hash * 65599 + byte;
+  }
+  return hash;
+}
+
 }  // namespace
 
 std::optional<std::string_view> DatagramStream::find_output(std::uint64_t offset) const {
@@ -28,6 +36,9 @@ std::size_t DatagramStream::write_bytes(DatagramContext& context, std::string_vi
     congestion_.restart_window(now, now - write_time_);
   }
   write_time_ = now;
+  if (!is_inbound_) {
+    context.retry_budget.record_request();
+  }
   // M7: after a timeout, the window is one packet, however short. Further frames would also tell a
   // client whose own packets are lost that the node still answers it (H4).
   const bool is_recovering = timeout_count_ > 0 || next_offset_ < get_sent_offset();
@@ -74,7 +85,7 @@ DatagramStream::Effects DatagramStream::handle_segment(DatagramContext& context,
   const bool lacks_exempt_bytes = !is_inbound_ && (header.flags & SegmentHeader::needs_ack) == 0 &&
                                   header.offset + segment.bytes.size() > received_offset_;
   const bool had_held_bytes = count_held_bytes() > 0;
-  if (!lacks_exempt_bytes && handle_acknowledgement(header, now)) {
+  if (!lacks_exempt_bytes && handle_acknowledgement(context, header, now)) {
     effects.is_writable = is_blocked_ || (had_held_bytes && count_held_bytes() == 0);
   }
   // Each packet after a lost one causes a report, but only the first of them counts.
@@ -103,6 +114,15 @@ void DatagramStream::send_keepalive(DatagramContext& context) {
 bool DatagramStream::retransmit_if_due(DatagramContext& context) {
   const Instant now = context.clock.get_time();
   const bool is_due = now >= retransmit_time_;
+  if (is_due && !is_inbound_) {
+    context.retry_budget.record_late_node(hash_address(address_), now);
+    if (!context.retry_budget.admit_retry(now)) {
+      COVER_BRANCH("M10_retransmission_deferred");
+      congestion_.double_timeout();
+      start_timer(now);
+      return timeout_count_ == 0;
+    }
+  }
   if (is_due) {
     COVER_BRANCH("datagram_timeout");
     timeout_count_ = std::min<std::uint8_t>(timeout_count_ + 1, max_timeout_count);
@@ -151,9 +171,14 @@ std::string_view DatagramStream::accept_input(const Segment& segment, bool accep
   return input;
 }
 
-bool DatagramStream::handle_acknowledgement(const SegmentHeader& header, Instant now) {
+bool DatagramStream::handle_acknowledgement(DatagramContext& context, const SegmentHeader& header,
+                                            Instant now) {
   if (header.ack_offset <= acknowledged_offset_ || header.ack_offset > get_sent_offset()) {
     return false;
+  }
+  if (!is_inbound_ && header.ack_number >= std::max(timed_number_, recovery_number_) &&
+      now - timed_send_time_ <= congestion_.get_base_timeout()) {
+    context.retry_budget.record_prompt_reply();
   }
   if (timed_number_ != 0 && header.ack_number >= timed_number_) {
     congestion_.record_round_trip(std::max(now - timed_send_time_, Duration(1)));
@@ -185,7 +210,8 @@ void DatagramStream::go_back(DatagramContext& context) {
   next_offset_ = acknowledged_offset_;
   recovery_number_ = sent_number_ + 1;
   timed_number_ = 0;
-  start_timer(context.clock.get_time());
+  timed_send_time_ = context.clock.get_time();
+  start_timer(timed_send_time_);
   send_segments(context, /*is_retransmission=*/true);
 }
 

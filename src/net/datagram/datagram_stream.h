@@ -10,6 +10,7 @@
 #include "common/types.h"
 #include "net/datagram/congestion_control.h"
 #include "net/datagram/packet.h"
+#include "net/datagram/retry_budget.h"
 #include "net/datagram/send_buffer.h"
 #include "net/datagram/stream_authenticator.h"
 
@@ -29,6 +30,7 @@ struct DatagramContext {
   const Clock& clock;
   PacketOutput& output;
   DatagramCounters counters{};
+  RetryBudget retry_budget{};  // For the retransmissions of outbound streams.
 
   std::span<char> add_packet(const DatagramAddress& address, std::size_t byte_count) {
     ++counters.sent_packet_count;
@@ -109,7 +111,7 @@ class DatagramStream {
   void resume_input();
   // Makes the other side answer, or its kernel if the process has ended.
   void send_keepalive(DatagramContext& context);
-  // Returns true for the first timeout since bytes were last acknowledged.
+  // Returns true for each timeout up to the first retransmission since bytes were acknowledged.
   bool retransmit_if_due(DatagramContext& context);
   void send_due_acknowledgement(DatagramContext& context, Instant now) {
     if (now >= ack_time_) {
@@ -127,7 +129,7 @@ class DatagramStream {
   [[nodiscard]] std::size_t get_window_room() const;
   std::string_view accept_input(const Segment& segment, bool accepts_input, Instant now);
   // Returns whether more bytes are acknowledged.
-  bool handle_acknowledgement(const SegmentHeader& header, Instant now);
+  bool handle_acknowledgement(DatagramContext& context, const SegmentHeader& header, Instant now);
   void start_timer(Instant now);
   void go_back(DatagramContext& context);
   void send_segments(DatagramContext& context, bool is_retransmission);
@@ -150,7 +152,7 @@ class DatagramStream {
   std::uint64_t sent_number_ = 0;
   std::uint64_t recovery_number_ = 0;  // Of the first packet after going back.
   std::uint64_t timed_number_ = 0;     // Of the packet whose round trip is being measured, or 0.
-  Instant timed_send_time_;
+  Instant timed_send_time_;  // Of that packet, or else of the packet with recovery_number_.
   Instant write_time_;
   Instant retransmit_time_ = Instant::max();
   CongestionControl congestion_;

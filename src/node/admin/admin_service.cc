@@ -95,7 +95,8 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
       {.shard = arguments.contains("shard") ? std::optional(arguments["shard"].get<ShardId>())
                                             : std::nullopt,
        .is_former_machine_reset = arguments.value("is_former_machine_reset", false),
-       .is_unchecked = arguments.value("is_unchecked", false)});
+       .is_unchecked = arguments.value("is_unchecked", false),
+       .moved_shards = arguments.value("moved_shards", std::set<ShardId>())});
   if (!counts.is_ok()) {
     responder.send_error(counts.get_status());
     return;
@@ -104,8 +105,9 @@ void vouch_for_disk(Node& node, const Json& arguments, const AdminResponder& res
     spdlog::warn("an operator vouched for {} replicas of node {}", counts->vouched_count,
                  node.get_id());
   }
-  responder.send_json(
-      {{"vouched_count", counts->vouched_count}, {"excluded_count", counts->excluded_count}});
+  responder.send_json({{"vouched_count", counts->vouched_count},
+                       {"excluded_count", counts->excluded_count},
+                       {"moved_count", counts->moved_count}});
 }
 
 std::string describe_request(const Transport& transport, ConnectionId connection,

@@ -5,7 +5,7 @@
 
 namespace tandemkv {
 
-// Adds the requests of `tandemkv purge`, which docs/operations.md lists.
+// Adds the requests of `tandemkv purge`, which README.md in this directory lists.
 void add_purge_commands(Node& node, AdminHandlers& handlers);
 
 }  // namespace tandemkv

@@ -10,6 +10,7 @@
 #include "common/disk_budget.h"
 #include "net/transport.h"
 #include "runtime/memory_budget.h"
+#include "shard/admission/client_retention.h"
 #include "shard/admission/fair_queue.h"
 #include "shard/messages.h"
 #include "shard/shard_services.h"
@@ -104,6 +105,8 @@ class AdmissionControl {
   // Call it before output is sent. The transport then charges what remains unsent.
   void finish_iteration() { new_output_.set_byte_count(0); }
 
+  ClientRetention& get_client_retention() { return client_retention_; }
+
   // Call once per tick. budget counts the cells that checkpoints have yet to write. Followers may
   // take entry_bytes until the next call, less any earlier excess.
   void set_disk_budget(const DiskBudget& budget, std::uint64_t entry_bytes) {
@@ -171,6 +174,7 @@ class AdmissionControl {
   std::map<ShardId, DiskDeficit> disk_deficits_;
   std::int64_t last_refused_bytes_ = 0;
   Instant cold_cache_end_time_ = Instant::min();
+  ClientRetention client_retention_{settings_, clock_};
 };
 
 }  // namespace tandemkv

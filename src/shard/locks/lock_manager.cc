@@ -147,6 +147,16 @@ bool LockManager::add_lock_wait(const Waiter& waiter, const ClientRequest& reque
   if (is_overdue) {
     dequeue_prepare(state);
   }
+  // T12: passing that prepare would abort its transaction, whose retry would pass the next one.
+  if (const WaiterId notified_id = !is_overdue && request.is_leading_prepare()
+                                       ? find_notified_prepare(state, footprint)
+                                       : 0) {
+    COVER_BRANCH("T12_older_prepare_follows_notified");
+    state.blocker = notified_id;
+    blocked_waiters_.emplace(notified_id, waiter.id);
+    revoke_precedence(waiter.id);
+    return false;
+  }
   const bool has_predecessor = !is_overdue && state.is_prepare && request.waits_for_lock &&
                                enqueue_prepare(state, footprint);
   state.blocker = has_predecessor ? Blocker(queue_predecessor) : blocker;
@@ -160,6 +170,7 @@ bool LockManager::add_lock_wait(const Waiter& waiter, const ClientRequest& reque
   // In a first wait, the holder's other parts may still be on their way, and would be overtaken.
   const bool is_next = request.is_leading_prepare() && !is_first_wait && !is_overdue &&
                        !has_predecessor && std::holds_alternative<TransactionId>(blocker);
+  state.is_notified |= is_next;
   if (const std::uint32_t limit_ms = is_next                  ? max_dequeued_wait_ms
                                      : request.waits_for_lock ? request.max_lock_wait_ms
                                                               : initial_lock_wait_ms;
@@ -188,6 +199,20 @@ LockManager::Footprint LockManager::make_footprint(Operations operations) const 
   return {std::move(footprint), std::move(reservation)};
 }
 
+WaiterId LockManager::find_notified_prepare(const WaiterState& state, Operations operations) const {
+  const std::optional<std::uint64_t> hash = state.queue_hash || state.is_notified
+                                                ? std::nullopt
+                                                : hash_locked_cell(executor_, operations);
+  const WaiterId first_id = hash ? find_first_prepare(*hash) : 0;
+  const WaiterState* const first = first_id != 0 ? &states_.at(first_id) : nullptr;
+  return first != nullptr && first->is_notified && state.rank < first->rank ? first_id : 0;
+}
+
+WaiterId LockManager::find_first_prepare(std::uint64_t queue_hash) const {
+  const auto first = prepare_queues_.lower_bound({queue_hash, {INT64_MIN, 0}});
+  return first != prepare_queues_.end() && first->first == queue_hash ? first->second.second : 0;
+}
+
 bool LockManager::enqueue_prepare(WaiterState& state, Operations operations) {
   if (!state.queue_hash) {
     state.queue_hash = hash_locked_cell(executor_, operations);
@@ -205,10 +230,8 @@ void LockManager::dequeue_prepare(WaiterState& state) {
     return;
   }
   prepare_queues_.erase({*hash, state.rank});
-  if (const auto first = prepare_queues_.lower_bound({*hash, {INT64_MIN, 0}});
-      first != prepare_queues_.end() && first->first == *hash) {
-    if (WaiterState& next = states_.at(first->second.second);
-        next.blocker == Blocker(queue_predecessor)) {
+  if (const WaiterId first_id = find_first_prepare(*hash)) {
+    if (WaiterState& next = states_.at(first_id); next.blocker == Blocker(queue_predecessor)) {
       COVER_BRANCH("T7_prepare_follows_lock_waiter");
       resume_waiter(next);
     }

@@ -98,6 +98,7 @@ class LockManager {
     RequestId part_id;  // Unset unless the request is a part of a transaction.
     bool is_prepare = false;
     bool has_start_time = false;  // Otherwise its rank has the time of its first wait.
+    bool is_notified = false;     // T12: its client has been told to send the other parts.
     bool is_wounded = false;
     bool is_outranked = false;        // It was wounded while its queue had an older prepare.
     std::optional<Blocker> blocker;   // Set until it is resumed.
@@ -134,6 +135,11 @@ class LockManager {
   }
   [[nodiscard]] const Holder* find_holder(const Blocker& blocker) const;
   [[nodiscard]] Footprint make_footprint(Operations operations) const;
+  // T12: returns the notified prepare that state would pass if it joined its queue, or 0.
+  [[nodiscard]] WaiterId find_notified_prepare(const WaiterState& state,
+                                               Operations operations) const;
+  // Returns 0 if that queue is empty.
+  [[nodiscard]] WaiterId find_first_prepare(std::uint64_t queue_hash) const;
   // Returns true if a prepare with a lower rank is in the same queue.
   bool enqueue_prepare(WaiterState& state, Operations operations);
   void dequeue_prepare(WaiterState& state);

@@ -398,6 +398,7 @@ bool Replay::begin_request(const std::string& encoded_request) {
   return true;
 }
 
+// F2. A decider's part is executed despite a lock, and then fails with Conflict (T2).
 bool Replay::must_execute(const ClientRequest& request) const {
   const ControlState& latest = executor_.get_latest();
   if (is_logged(request)) {

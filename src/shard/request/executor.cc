@@ -206,6 +206,8 @@ std::optional<Evaluation> Executor::find_transaction_conflict(const ClientReques
   return std::nullopt;
 }
 
+// F2: the entry of a replay stores no watermark, and stores the request's epoch for later elections
+// (E3).
 void Executor::append_write(const ClientRequest& request, Operations operations,
                             const Evaluation& evaluation, bool is_replay, bool locks_only_fields) {
   const bool is_prepare = request.kind == RequestKind::Prepare;
@@ -286,6 +288,9 @@ void Executor::execute_decision(const ClientRequest& decision) {
   std::vector<Operation>& operations = environment_.scratch.lock_operations;
   decode_trusted_operations(lock.operations, operations);
   versions_.mark_records(operations, log_.get_last_index());
+  if (names_key_prefix(operations)) [[unlikely]] {
+    prefix_release_index_ = log_.get_last_index();
+  }
   pinned_memory_.set_byte_count(versions_.get_pinned_bytes());
 }
 

@@ -46,6 +46,9 @@ class Executor {
   [[nodiscard]] bool is_primary() const {
     return latest_.get_role().role == ShardRole::Primary && !has_pending_role();
   }
+  // K4: of the last decision that has released the lock of a key prefix. No record shows that, but
+  // a failover that loses it skips the later writes under the prefix (F2).
+  [[nodiscard]] LogIndex get_prefix_release_index() const { return prefix_release_index_; }
   // The records that this leader must not use, from the append of their entry on (D4).
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const {
     return integrity_.get_hash_mismatch(latest_);
@@ -158,6 +161,7 @@ class Executor {
   ControlState latest_;
   PendingVersions versions_;
   PendingAdditions pending_additions_;  // Of the locks in latest_.
+  LogIndex prefix_release_index_ = 0;
   Reservation pending_entries_;
   Reservation pinned_memory_;                                  // Of versions_.
   Reservation client_table_;                                   // Of latest_.

@@ -12,6 +12,7 @@ void ReplyQueue::complete_reply(ReplyAddress address, ClientReply& reply) const 
   reply.term = leader_.get_term();
   reply.epoch = leader_.get_served_epoch();
   reply.commit_index = leader_.is_serving() ? raft_.get_commit_index() : 0;
+  reply.client_expiry_seconds = environment_.admission.get_client_retention().get_expiry_seconds();
 }
 
 void ReplyQueue::send_shard_info(ConnectionId connection) const {
@@ -35,7 +36,9 @@ void ReplyQueue::send_read_reply(ReplyAddress address, ClientReply reply, ByteBu
   COVER_BRANCH("U1_result_adopted");
   complete_reply(address, reply);
   reply.result = {};
-  reply.depends_on_time = false;  // Its fields would follow the result.
+  // These fields would follow the result.
+  reply.depends_on_time = false;
+  reply.client_expiry_seconds = 0;
   if (ByteBuffer* output = environment_.transport.get_output(address.connection)) {
     append_frame_head(*output, reply, result.get_size());
     environment_.transport.adopt_output(address.connection, std::move(result));
@@ -54,7 +57,8 @@ void ReplyQueue::send_reply_after_commit(ReplyAddress address, const ClientReply
   queue_reply(address, reply, index);
 }
 
-void ReplyQueue::queue_reply(ReplyAddress address, ClientReply reply, LogIndex index) {
+void ReplyQueue::queue_reply(ReplyAddress address, ClientReply reply, LogIndex index,
+                             bool has_own_entry) {
   reply.view = raft_.get_last_view().position;
   if (index <= raft_.get_commit_index()) {
     send_reply(address, reply);
@@ -76,7 +80,9 @@ void ReplyQueue::queue_reply(ReplyAddress address, ClientReply reply, LogIndex i
       PendingReply{address, reply, std::string(result_entry.memory ? "" : reply.result),
                    result_entry, environment_.clock.get_time(),
                    environment_.memory_budget.reserve_bytes(
-                       get_waiting_pool(0, reply.result.size()), reply.result.size())});
+                       get_waiting_pool(0, reply.result.size()), reply.result.size()),
+                   has_own_entry});
+  own_entry_count_ += has_own_entry ? 1 : 0;
 }
 
 void ReplyQueue::postpone_reply(ConnectionId connection, LogIndex index, LogIndex later_index) {
@@ -99,6 +105,7 @@ void ReplyQueue::handle_commit() {
       pending.reply.result = pending.result;
     }
     send_reply(pending.address, pending.reply);
+    own_entry_count_ -= pending.has_own_entry ? 1 : 0;
   }
   pending_replies_.erase(pending_replies_.begin(), item);
 }
@@ -117,6 +124,7 @@ void ReplyQueue::interrupt_replies() {
     redirect_request(pending.address, ReplyKind::Interrupted);
   }
   pending_replies_.clear();
+  own_entry_count_ = 0;
 }
 
 }  // namespace tandemkv

@@ -31,7 +31,9 @@ class ReplyQueue {
   void send_reply_after_sync(ReplyAddress address, ClientReply reply);
   // The first of these expedites the commit, and the second leaves it to the batch window.
   void send_reply_after_commit(ReplyAddress address, const ClientReply& reply, LogIndex index);
-  void queue_reply(ReplyAddress address, ClientReply reply, LogIndex index);
+  // has_own_entry: the request has appended the entry at index, so B1 bounds such replies.
+  void queue_reply(ReplyAddress address, ClientReply reply, LogIndex index,
+                   bool has_own_entry = false);
   // A reply to connection that awaits index waits for later_index instead.
   void postpone_reply(ConnectionId connection, LogIndex index, LogIndex later_index);
 
@@ -42,6 +44,8 @@ class ReplyQueue {
   void interrupt_replies();
 
   [[nodiscard]] std::size_t get_size() const { return pending_replies_.size(); }
+  // The replies that B2 limits. A transaction's own entries must not displace its next read.
+  [[nodiscard]] std::size_t count_held_replies() const { return get_size() - own_entry_count_; }
 
  private:
   struct PendingReply {
@@ -51,6 +55,7 @@ class ReplyQueue {
     SharedRun result_entry;  // R9: a very large result is the end of its write's entry.
     Instant start_time;
     Reservation reservation;
+    bool has_own_entry = false;
   };
 
   void complete_reply(ReplyAddress address, ClientReply& reply) const;
@@ -60,6 +65,7 @@ class ReplyQueue {
   RaftLeader& leader_;
   const ShardState& state_;
   absl::btree_multimap<LogIndex, PendingReply> pending_replies_;
+  std::size_t own_entry_count_ = 0;  // Of pending_replies_.
   ConnectionId last_redirected_connection_ = ConnectionId::None;
 };
 

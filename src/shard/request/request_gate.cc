@@ -69,19 +69,19 @@ void RequestGate::refuse_request(ReplyAddress address, RefusalReason reason) {
 
 AdmissionResult RequestGate::request_admission(Attempt& attempt, const Demand& demand) {
   return environment_.admission.reserve_capacity(
-      demand,
-      {.connection = attempt.connection,
-       .request = attempt.request,
-       .request_bytes = attempt.encoded_request.size(),
-       .operations = attempt.operations,
-       .arrival_time =
-           attempt.waiter != nullptr ? attempt.waiter->arrival_time : environment_.clock.get_time(),
-       .charged_cost = attempt.charged_cost,
-       .state = executor_.get_latest(),
-       .backlog = demand.entry ? get_backlog() : ShardBacklog(),
-       .held_count = demand.holds_request ? queues_.get_waiters().size() : replies_.get_size(),
-       .is_out_of_space = demand.entry && leader_.get_progress().is_out_of_space() &&
-                          raft_.get_shard() != environment_.shards.get_metadata_shard()});
+      demand, {.connection = attempt.connection,
+               .request = attempt.request,
+               .request_bytes = attempt.encoded_request.size(),
+               .operations = attempt.operations,
+               .arrival_time = attempt.waiter != nullptr ? attempt.waiter->arrival_time
+                                                         : environment_.clock.get_time(),
+               .charged_cost = attempt.charged_cost,
+               .state = executor_.get_latest(),
+               .backlog = demand.entry ? get_backlog() : ShardBacklog(),
+               .held_count = demand.holds_request ? queues_.get_waiters().size()
+                                                  : replies_.count_held_replies(),
+               .is_out_of_space = demand.entry && leader_.get_progress().is_out_of_space() &&
+                                  raft_.get_shard() != environment_.shards.get_metadata_shard()});
 }
 
 Waiter* RequestGate::suspend_attempt(Attempt& attempt, bool loads_records) {

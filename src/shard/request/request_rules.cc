@@ -16,6 +16,10 @@ namespace {
 
 constexpr Duration max_prepare_hold = std::chrono::milliseconds(20);
 constexpr Duration prepare_hold_interval = 10 * max_prepare_hold;
+// After the first of these, the queued discards follow the shard's next write.
+constexpr Duration min_discard_delay = std::chrono::milliseconds(40);
+constexpr Duration max_discard_delay = std::chrono::milliseconds(240);
+constexpr std::size_t max_queued_discard_count = 256;
 constexpr Demand held_reply{.holds_reply = true};
 constexpr Demand control_entry{.entry = AdmissionClass::Control};
 
@@ -74,7 +78,8 @@ void RequestRules::run_attempt(Attempt& attempt) {
     case RequestKind::CausalWrite:
     case RequestKind::StrongWrite:
     case RequestKind::Prepare:
-      return run_write(attempt);
+      run_write(attempt);
+      return append_old_discards(min_discard_delay);
     case RequestKind::Flush:
       return run_flush(attempt);
     case RequestKind::Cancel:
@@ -130,6 +135,7 @@ void RequestRules::release_prepares() {
 }
 
 void RequestRules::run_timers() {
+  append_old_discards(max_discard_delay);
   if (first_held_hash_ && environment_.clock.get_time() >= *hold_start_time_ + max_prepare_hold) {
     release_prepares();
   }
@@ -137,6 +143,26 @@ void RequestRules::run_timers() {
     has_fence_waiter_ = false;
     queues_.wake_admission_queue();
   }
+}
+
+bool RequestRules::has_lost_split() const {
+  if (environment_.replica_count > 1) [[likely]] {
+    return false;
+  }
+  const ShardTable& table = environment_.client.get_shard_table();
+  const ShardId shard = raft_.get_shard();
+  return table.has_data_shard(shard) &&
+         table.get_range(shard).last <
+             std::min(latest_.get_split().range.last, table.get_initial_range(shard).last);
+}
+
+// SP10. The child may be on another node, which would never get a write that this shard executes.
+bool RequestRules::refuse_for_lost_split(Attempt& attempt) {
+  if (!has_lost_split()) [[likely]] {
+    return false;
+  }
+  replies_.redirect_request(attempt.get_address(), ReplyKind::NotLeader);
+  return true;
 }
 
 // CB12. An archiver still reads the log of a fenced shard, for which it confirms the leader (Y6).
@@ -175,7 +201,7 @@ void RequestRules::answer_moved(Attempt& attempt) {
 
 // K2. A key scan continues as the read of its candidates, under the rules of any other read.
 bool RequestRules::open_read(Attempt& attempt) {
-  if (refuse_for_role(attempt)) {
+  if (refuse_for_role(attempt) || refuse_for_lost_split(attempt)) {
     return false;
   }
   const KeyHash last_hash = latest_.get_split().range.last;
@@ -346,7 +372,7 @@ void RequestRules::run_write(Attempt& attempt) {
   if (refuse_moved_keys(attempt)) {
     return;
   }
-  if (refuse_for_role(attempt)) {
+  if (refuse_for_role(attempt) || refuse_for_lost_split(attempt)) {
     return;
   }
   if (first_held_hash_ && request.kind == RequestKind::Prepare &&
@@ -477,6 +503,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
                         .defers_key_deadlines = environment_.has_cluster_version(4),
                         .commit_index = commit_index,
                         .dependency_index = request.dependency.index,
+                        .prefix_release_index = executor_.get_prefix_release_index(),
                         .last_write_index = evaluation.last_write_index,
                         .outcome = evaluation.outcome,
                         .result_bytes = evaluation.result.size(),
@@ -496,7 +523,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   if (request.kind == RequestKind::Prepare && request.waits_for_lock) {
     reply.is_contended = locks_.has_waited(attempt.waiter);
   }
-  replies_.queue_reply(attempt.get_address(), reply, index);
+  replies_.queue_reply(attempt.get_address(), reply, index, /*has_own_entry=*/true);
   // The commit of a fast entry is urgent only if a witness rejects it, and the client then says so.
   if (reason != SlowReason::None) {
     leader_.expedite_commit(index);
@@ -708,7 +735,7 @@ void RequestRules::run_decision(Attempt& attempt) {
   // only the prepare. Any request that needs the decision committed expedites it.
   replies_.queue_reply(attempt.get_address(),
                        {.kind = ReplyKind::Committed, .is_contended = has_blocked_part},
-                       log_.get_last_index());
+                       log_.get_last_index(), /*has_own_entry=*/has_lock);
 }
 
 // T4. The decider may forget a transaction once no participant can ask about it again.
@@ -735,24 +762,50 @@ void RequestRules::run_confirmation(Attempt& attempt) {
   }
 }
 
+// T4. Nobody waits for a discard, so many share an entry, and that shares the packets and the syncs
+// of a write. Those that a failover loses are left to Maintenance.
 void RequestRules::run_discard(Attempt& attempt) {
-  std::vector<RequestId> ids;
-  for (const TransactionId& transaction : attempt.request.transactions) {
-    if (latest_.find_kept_result(transaction.request) != nullptr) {
-      ids.push_back(transaction.request);
+  if (queued_discards_.size() >= max_queued_discard_count) {
+    if (!gate_.reserve_capacity(attempt, control_entry)) {
+      return;
     }
+    append_discards();
   }
-  if (!ids.empty() && gate_.reserve_capacity(attempt, control_entry)) {
-    executor_.append_entry({.kind = EntryKind::DiscardResults, .detail = encode_to_string(ids)});
+  if (queued_discards_.empty()) {
+    first_discard_time_ = environment_.clock.get_time();
   }
+  for (const TransactionId& transaction : attempt.request.transactions) {
+    queued_discards_.push_back(transaction.request);
+  }
+}
+
+void RequestRules::append_old_discards(Duration min_age) {
+  if (!queued_discards_.empty() && environment_.clock.get_time() >= first_discard_time_ + min_age &&
+      can_append_control_entry()) [[unlikely]] {
+    append_discards();
+  }
+}
+
+void RequestRules::append_discards() {
+  latest_.prefetch_kept_results(queued_discards_);
+  std::erase_if(queued_discards_,
+                [&](const RequestId& id) { return latest_.find_kept_result(id) == nullptr; });
+  if (!queued_discards_.empty()) {
+    executor_.append_entry(
+        {.kind = EntryKind::DiscardResults, .detail = encode_to_string(queued_discards_)});
+  }
+  queued_discards_.clear();
+}
+
+bool RequestRules::can_append_control_entry() const {
+  return leader_.is_serving() && !leader_.is_paused() &&
+         gate_.has_backlog_capacity(AdmissionClass::Control);
 }
 
 // The request never reached this leader, and its record would otherwise block the witness for ever.
 void RequestRules::cancel_stale_record(const RequestId& id) {
-  if (leader_.is_serving() && !leader_.is_paused() &&
-      gate_.has_backlog_capacity(AdmissionClass::Control) &&
-      latest_.find_request(id).state == RequestState::New && !queues_.has_request(id) &&
-      !latest_.get_unreplayed().has_id(id)) {
+  if (can_append_control_entry() && latest_.find_request(id).state == RequestState::New &&
+      !queues_.has_request(id) && !latest_.get_unreplayed().has_id(id)) {
     COVER_BRANCH("S4_record_cancelled");
     executor_.append_entry({.kind = EntryKind::Cancel, .id = id});
   }

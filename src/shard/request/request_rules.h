@@ -40,9 +40,12 @@ class RequestRules {
   void release_prepares();
   // S4: a witness has held the record of id for a long time.
   void cancel_stale_record(const RequestId& id);
+  // SP10: the cluster has split this shard, and its log, that of an old disk, lacks the entry.
+  [[nodiscard]] bool has_lost_split() const;
 
  private:
   bool refuse_for_role(Attempt& attempt);
+  bool refuse_for_lost_split(Attempt& attempt);
   // Returns true if it has answered or queued the attempt.
   bool refuse_moved_keys(Attempt& attempt);
   void answer_moved(Attempt& attempt);
@@ -66,6 +69,10 @@ class RequestRules {
   void run_decision(Attempt& attempt);
   void run_confirmation(Attempt& attempt);
   void run_discard(Attempt& attempt);
+  // Has no effect unless the first queued discard has min_age.
+  void append_old_discards(Duration min_age);
+  void append_discards();
+  [[nodiscard]] bool can_append_control_entry() const;
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
@@ -81,6 +88,8 @@ class RequestRules {
   RequestGate& gate_;
   std::vector<LogIndex> completed_indexes_;  // C3: pending fast entries reported as complete.
   std::vector<LogIndex> visible_indexes_;    // Those of them that the current read sees.
+  std::vector<RequestId> queued_discards_;
+  Instant first_discard_time_;  // Of the first of them.
   Instant next_fence_time_;
   std::optional<KeyHash> first_held_hash_;  // The prepares are in the admission queue.
   std::optional<Instant> hold_start_time_;  // Of the last such wait.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/instrumentation.h"
+#include "common/prefetch.h"
 #include "wire/messages.h"
 
 namespace tandemkv {
@@ -88,11 +89,14 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
     case EntryKind::Decision:
       apply_decision(decode_trusted<DecisionDetail>(entry.detail), freed_results);
       break;
-    case EntryKind::DiscardResults:
-      for (const RequestId& id : decode_trusted<std::vector<RequestId>>(entry.detail)) {
+    case EntryKind::DiscardResults: {
+      const auto ids = decode_trusted<std::vector<RequestId>>(entry.detail);
+      prefetch_kept_results(ids);
+      for (const RequestId& id : ids) {
         discard_kept_result(id, freed_results);
       }
       break;
+    }
     case EntryKind::ExpireClients:
       if (capture != nullptr) {
         continue_capture(*capture, SIZE_MAX);
@@ -258,6 +262,18 @@ bool ControlState::has_values_through(LogIndex index) const {
              [&](const auto& item) { return item.second.completion.index <= index; }) ||
          std::ranges::any_of(locks_.get_items(),
                              [&](const auto& item) { return item.second.index <= index; });
+}
+
+// A result is discarded long after its last use. The cache misses of each pass overlap.
+void ControlState::prefetch_kept_results(const std::vector<RequestId>& ids) const {
+  for (const RequestId& id : ids) {
+    kept_results_.prefetch(id);
+  }
+  for (const RequestId& id : ids) {
+    if (const KeptResult* const kept = find_kept_result(id)) {
+      prefetch_object(kept);
+    }
+  }
 }
 
 const KeptResult* ControlState::find_kept_result(const RequestId& id) const {

@@ -125,6 +125,7 @@ class ControlState {
   [[nodiscard]] std::size_t get_lock_bytes() const { return lock_bytes_; }
   [[nodiscard]] ClientId get_client_floor() const { return clients_.get_floor(); }
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
+  void prefetch_kept_results(const std::vector<RequestId>& ids) const;
   // Returns null if there is none.
   [[nodiscard]] const KeptResult* find_kept_result(const RequestId& id) const;
   // Sorted by id.

@@ -10,6 +10,7 @@
 
 #include "common/check.h"
 #include "common/hash_range.h"
+#include "common/shard_role.h"
 #include "common/types.h"
 #include "data/effects.h"
 #include "raft/entry_checksum.h"
@@ -114,10 +115,11 @@ struct CutDetail {
   bool is_time_precise = false;
   LogIndex oldest_open_index = 0;  // Of any lock or kept result, or else of the entry.
   bool is_fenced = false;          // CB14: no later entry has a new request's write.
+  FenceLabel fence;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.first_epoch, self.last_epoch, self.hashes, self.time_ms, self.is_time_precise,
-          self.oldest_open_index, self.is_fenced);
+          self.oldest_open_index, self.is_fenced, self.fence);
   }
 };
 

@@ -125,6 +125,9 @@ void ShardCells::run_timers(bool is_following) {
   if (is_candidate_ && is_following && environment_.clock.get_time() >= candidacy_end_time_) {
     is_candidate_ = false;
   }
+  if (is_substitute_ && environment_.clock.get_time() >= substitution_end_time_) {
+    is_substitute_ = false;
+  }
   if (can_apply_buffer()) {
     environment_.work_scheduler.schedule_slice(shard_);
   }

@@ -28,6 +28,11 @@ class ShardCells final : public CandidateState {
   // True if add_effects leaves the cache alone.
   [[nodiscard]] bool is_deferring() const;
   void set_rank(LeaderRank rank) { rank_ = rank; }
+  // H11: until end_time, the replica keeps a cache in place of the placement's successor.
+  void act_as_substitute(Instant end_time) {
+    is_substitute_ = true;
+    substitution_end_time_ = end_time;
+  }
   // A leader's versions know the cells of its entries. They are null at a follower.
   void set_versions(PendingVersions* versions) { versions_ = versions; }
   [[nodiscard]] const PendingVersions* get_versions() const { return versions_; }
@@ -79,7 +84,7 @@ class ShardCells final : public CandidateState {
  private:
   [[nodiscard]] bool needs_cache() const {
     return rank_ == LeaderRank::Preferred || (rank_ == LeaderRank::Successor && has_followed_) ||
-           is_candidate_;
+           is_candidate_ || is_substitute_;
   }
   [[nodiscard]] bool can_apply_buffer() const;
   void replace_cache(std::string generation_prefix);
@@ -100,7 +105,9 @@ class ShardCells final : public CandidateState {
   // The last batch with effects of the buffer. Until it is durable, a load could miss them.
   StoreBatchNumber buffer_store_batch_ = 0;
   Instant candidacy_end_time_;
+  Instant substitution_end_time_;
   LeaderRank rank_ = LeaderRank::Other;
+  bool is_substitute_ = false;
   bool has_followed_ = false;       // Until then a successor defers, which shortens a restart.
   bool is_candidate_ = false;       // Since prepare_to_lead, and while the replica leads.
   bool is_cache_outdated_ = false;  // The selected effects will reach the store without it.

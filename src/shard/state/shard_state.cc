@@ -308,18 +308,18 @@ StoreBatch ShardState::discard_cells() {
 
 void ShardState::recover_record(std::string_view payload) {
   const auto type = get_frame_type<WalRecordType>(payload);
-  payload.remove_prefix(1);
+  std::forward_list<std::string> buffers;
   if (type == WalRecordType::HardState) {
-    raft_.recover_record(decode_trusted<HardState>(payload));
-  } else if (type == WalRecordType::Entries) {
-    raft_.recover_record(decode_trusted<WalEntries>(payload));
+    raft_.recover_record(decode_trusted<HardState>(payload.substr(1)));
+  } else if (const std::optional<WalEntries> record = decode_wal_entries(payload, buffers)) {
+    raft_.recover_record(*record);
     // A record has a few entries, too few for their cache misses to overlap.
     if (raft_.get_commit_index() >= applied_index_ + 4 * apply_batch_size) {
       apply_entries();
     }
   } else {
     CHECK_INVARIANT(type == WalRecordType::Witness, "WAL record type={} is unknown", type);
-    witness_.recover_record(decode_trusted<WalWitness>(payload).request, committed_);
+    witness_.recover_record(decode_trusted<WalWitness>(payload.substr(1)).request, committed_);
   }
 }
 

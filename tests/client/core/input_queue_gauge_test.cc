@@ -54,7 +54,7 @@ class InputQueueGaugeTest : public testing::Test {
       gauges_[request.client_index].record_late_reply(timeout_, now_);
       return;
     }
-    gauges_[request.client_index].record_reply(request.stamp, now_);
+    gauges_[request.client_index].record_reply(request.stamp, now_, is_client_late_);
     ++totals.answered_count;
     ++totals.answered_counts[request.client_index];
     totals.late_count += delay > 100ms ? 1 : 0;
@@ -67,6 +67,7 @@ class InputQueueGaugeTest : public testing::Test {
   Instant now_{1h};
   Duration timeout_ = 2s;
   Duration round_trip_ = 1ms;
+  bool is_client_late_ = false;
   std::size_t max_unanswered_count_ = SIZE_MAX;
 };
 
@@ -162,6 +163,39 @@ TEST_F(InputQueueGaugeTest, RefusesWhatWaitedInItsSessionOnlyBehindAStandingQueu
   run_load(300ms, 0, 20);
   EXPECT_TRUE(gauges_[0].admit_request(now_, timeout_));
   EXPECT_FALSE(gauges_[0].admit_request(now_, timeout_, 50ms));
+}
+
+TEST_F(InputQueueGaugeTest, DoesNotBlameTheNodeForASessionsWaitInAFailover) {
+  max_unanswered_count_ = 2000;
+  run_load(1s, 10, 20);
+  run_load(1300ms, 2000, 20);
+  EXPECT_TRUE(gauges_[0].admit_request(now_, timeout_, 1800ms));
+}
+
+TEST_F(InputQueueGaugeTest, LateClientRefusesOnlyRequestsThatRiskTheirTimeout) {
+  run_load(1s, 10, 20);
+  is_client_late_ = true;
+  Totals totals = run_load(3s, 10, 7);
+  EXPECT_GT(totals.max_delay, 800ms);
+  EXPECT_EQ(totals.refused_count, 0);
+  is_client_late_ = false;
+  EXPECT_EQ(run_load(3s, 10, 20).refused_count, 0);
+
+  is_client_late_ = true;
+  run_load(5s, 10, 5);
+  totals = run_load(5s, 10, 5);
+  EXPECT_EQ(totals.answered_count, 5 * 5000);
+  EXPECT_LE(totals.max_delay, 30ms);
+}
+
+TEST_F(InputQueueGaugeTest, SmallClientsStopRefusingSoonAfterAnOverload) {
+  gauges_.assign(2000, {});
+  run_load(5s, 4, 20);
+  ASSERT_GT(run_load(6s, 4, 3).refused_count, 0);
+  run_load(4s, 4, 20);
+  const auto count = std::ranges::count_if(
+      gauges_, [&](InputQueueGauge& gauge) { return !gauge.admit_request(now_, timeout_, 50ms); });
+  EXPECT_LE(count, gauges_.size() / 100);
 }
 
 TEST_F(InputQueueGaugeTest, IgnoresALateReplyThatOthersHaveOvertaken) {

@@ -146,30 +146,39 @@ TEST_F(StrongPathTest, WriteWhoseCancellationIsRefusedIsIndeterminate) {
   EXPECT_THAT(resolutions, IsEmpty());
 }
 
-TEST_F(StrongPathTest, FastRepliesEmptyTheInputQueueAfterAnOverload) {
-  SessionId session = 0;
-  std::deque<ReceivedRequest> reads;
-  const auto answer_first_read = [&] {
-    send_reply(reads.front(), {.kind = ReplyKind::Executed});
-    reads.pop_front();
-  };
-  // The node answers a quarter of the reads.
-  while (get_code(submit_request(make_read(Causal, 0), ++session)) != ErrorCode::Overloaded) {
-    ASSERT_LT(session, 10'000);
-    reads.push_back(take_request(RequestKind::CausalRead));
-    if (session % 4 == 0) {
-      advance_time(1ms);
+class SmallWindowTest : public ScriptedClusterTest {
+ protected:
+  // An overload of the leader has just ended, and its queue is empty.
+  SmallWindowTest() {
+    std::deque<ReceivedRequest> reads;
+    const auto answer_first_read = [&] {
+      send_reply(reads.front(), {.kind = ReplyKind::Executed});
+      reads.pop_front();
+    };
+    // The node answers a quarter of the reads.
+    while (get_code(submit_request(make_read(Causal, 0), ++session)) != ErrorCode::Overloaded) {
+      if (session == 10'000) {
+        throw std::runtime_error("no read was refused");
+      }
+      reads.push_back(take_request(RequestKind::CausalRead));
+      if (session % 4 == 0) {
+        advance_time(1ms);
+        answer_first_read();
+      }
+    }
+    while (!reads.empty()) {
       answer_first_read();
     }
+    // This reply sets the smallest window.
+    submit_request(make_read(Causal, 0));
+    advance_time(1ms);
+    send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::Executed});
   }
-  while (!reads.empty()) {
-    answer_first_read();
-  }
-  // This reply sets the smallest window.
-  submit_request(make_read(Causal, 0));
-  advance_time(1ms);
-  send_reply(take_request(RequestKind::CausalRead), {.kind = ReplyKind::Executed});
 
+  SessionId session = 0;
+};
+
+TEST_F(SmallWindowTest, FastRepliesEmptyTheInputQueueAfterAnOverload) {
   for (int count = 0; count < 1000; ++count) {
     const PendingReply reply = submit_request(make_write(Strong, 0), ++session);
     ASSERT_EQ(get_code(reply), std::nullopt) << "count=" << count;
@@ -179,6 +188,35 @@ TEST_F(StrongPathTest, FastRepliesEmptyTheInputQueueAfterAnOverload) {
     }
     ASSERT_EQ(get_code(reply), ErrorCode::Ok);
   }
+}
+
+TEST_F(SmallWindowTest, RequestWithoutReplyDoesNotFillTheWindow) {
+  // Slow replies narrow the window to less than one request.
+  for (int round = 0; round < 60; ++round) {
+    while (get_code(submit_request(make_read(Causal, 0), ++session)) != ErrorCode::Overloaded) {
+      ASSERT_LT(session, 20'000);
+    }
+    advance_time(90ms);
+    for (const ReceivedRequest& read : take_requests(RequestKind::CausalRead)) {
+      send_reply(read, {.kind = ReplyKind::Executed});
+    }
+  }
+  advance_time(1s);
+  const PendingReply trade =
+      submit_request(make_write(Strong, 0).set_field(make_key(1), "field", "value"), ++session);
+  for (int step = 0; step < 4; ++step) {
+    for (const RequestKind kind :
+         {RequestKind::Prepare, RequestKind::StrongWrite, RequestKind::CommitTransaction}) {
+      for (const ReceivedRequest& request : take_requests(kind)) {
+        send_reply(request, {.kind = ReplyKind::Committed});
+      }
+    }
+  }
+  ASSERT_EQ(get_code(trade), ErrorCode::Ok);
+  advance_time(100ms);
+
+  EXPECT_EQ(get_code(submit_request(make_read(Causal, 0), ++session)), std::nullopt);
+  EXPECT_FALSE(take_requests(RequestKind::DiscardResults).empty());
 }
 
 TEST_F(StrongPathTest, RetriesUnderNewIdAfterUnrequestedCancellation) {
