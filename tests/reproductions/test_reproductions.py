@@ -16,6 +16,7 @@ from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, reserve_ports
 SCRIPT_DIRECTORY = Path(os.environ.get("REPRODUCTION_DIRECTORY", Path(__file__).parent))
 KNOWN_ISSUES = tomllib.loads((SCRIPT_DIRECTORY / "known_issues.toml").read_text())
 REGRESSION_SCRIPTS = re.findall(r"(?m)^\w+$", (SCRIPT_DIRECTORY / "regressions.txt").read_text())
+LIST_NAMES = ("scripts", "slow_scripts", "racy_scripts")
 PORT_COUNT = 200
 TIMEOUT_SECONDS = int(os.environ.get("REPRODUCTION_TIMEOUT_SECONDS", 420))
 BUG_STATUS = 1
@@ -26,18 +27,21 @@ class BugReproducedError(AssertionError):
 
 
 def list_cases():
-    """A known issue has two cases: its script must show the bug, and pass without the trigger."""
+    """A known issue's script has two cases: it shows the bug, and passes without the trigger."""
     scripts = {path.stem for path in SCRIPT_DIRECTORY.glob("*.py")
                if not path.stem.endswith("_support")} - {Path(__file__).stem, "versioned_load"}
     marks = {script: [pytest.mark.ci] for script in REGRESSION_SCRIPTS}
     controls = []
     for issue_name, issue in KNOWN_ISSUES.items():
-        selection = [] if issue.get("depends_on_machine", False) else [pytest.mark.ci]
-        for script in issue["scripts"]:
-            marks[script] = [*selection, pytest.mark.xfail(
-                reason=issue_name, raises=BugReproducedError, strict=True)]
-            controls.append(
-                pytest.param(script, ["--control"], id=f"{script}-control", marks=selection))
+        for list_name, issue_scripts in issue.items():
+            assert list_name in LIST_NAMES, f"{issue_name}.{list_name} is none of {LIST_NAMES}"
+            selection = [pytest.mark.ci] if list_name == "scripts" else []
+            for script in issue_scripts:
+                marks[script] = [*selection, pytest.mark.xfail(
+                    reason=issue_name, raises=BugReproducedError,
+                    strict=list_name != "racy_scripts")]
+                controls.append(
+                    pytest.param(script, ["--control"], id=f"{script}-control", marks=selection))
     assert marks.keys() <= scripts, f"missing scripts: {marks.keys() - scripts}"
     return controls + [pytest.param(script, [], id=script, marks=marks.get(script, ()))
                        for script in sorted(scripts)]
