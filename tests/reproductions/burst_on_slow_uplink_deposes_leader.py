@@ -9,14 +9,14 @@ node for dead.
 --control pauses the clients 2 s later, after heartbeats have shown the congestion.
 """
 
-import os
 import signal
 import sys
 import tempfile
 import time
 from pathlib import Path
 
-PROJECT_DIRECTORY = Path(os.environ["PROJECT_DIRECTORY"])
+from report_support import BUILD_DIRECTORY, PROJECT_DIRECTORY
+
 sys.path.append(str(PROJECT_DIRECTORY / "tests/faults"))
 from cluster import ScenarioError  # noqa: E402
 from network import enter_private_namespaces  # noqa: E402
@@ -34,10 +34,10 @@ def limit_uplink_with_pause(run, load):
 
 
 enter_private_namespaces()
-build_directory = Path(os.environ.get("BUILD_DIRECTORY", PROJECT_DIRECTORY / "build"))
 with tempfile.TemporaryDirectory() as output_directory:
-    options = Options(build_directory / "bin", Path(output_directory), seed=1, duration_seconds=12,
-                      trial_count=1, rate=5000, session_count=2000, peak_rate=0, settings={})
+    options = Options(BUILD_DIRECTORY / "bin", Path(output_directory), seed=1, duration_seconds=12,
+                      trial_count=1, rate=5000, session_count=2000, peak_rate=0, settings={},
+                      release_bin_directory=BUILD_DIRECTORY / "bin")
     run = Run("burst", options, True, {})
     try:
         make_overload(limit_uplink_with_pause)(run)

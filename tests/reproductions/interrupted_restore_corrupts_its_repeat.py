@@ -74,7 +74,8 @@ def count_differences(session):
     return missing_count, wrong_list_count
 
 
-with FaultCluster(node_count=3, shard_count=8) as cluster:
+# Only over TCP does the kernel retransmit for a process that has exited.
+with FaultCluster(node_count=3, shard_count=8, datagram_clients=False) as cluster:
     cluster.start_cluster()
     backup_path = cluster.directory / "game.backup"
     with Client(cluster.config, default_timeout=30) as client:
