@@ -23,7 +23,7 @@ all: configure
 
 # The upgrade test needs the previous release, which a checkout without the history cannot build.
 previous-release: configure
-	! git cat-file -e 3fa47af || JOBS=$(JOBS) scripts/build-release 3fa47af $(BUILD_DIRECTORY)/releases/3fa47af
+	! git cat-file -e a6db2276 || JOBS=$(JOBS) scripts/build-release a6db2276 $(BUILD_DIRECTORY)/releases/a6db2276
 
 test: all previous-release
 	scripts/install-packages test clients

@@ -93,7 +93,7 @@ std::vector<NodeId> ClusterMap::list_outdated_nodes() const {
 // Only a cluster that release 0.1 has created lacks founding_disks, and can have such keys.
 std::vector<ShardId> ClusterMap::list_unsearched_shards() const {
   std::vector<ShardId> shards;
-  if (cluster_version < current_cluster_version && founding_disks.empty()) {
+  if (cluster_version < 4 && founding_disks.empty()) {
     for (std::uint32_t shard = 0; ShardId{shard} < get_metadata_shard(); ++shard) {
       if (!std::ranges::binary_search(searched_shards, ShardId{shard})) {
         shards.push_back(ShardId{shard});

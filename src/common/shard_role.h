@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <type_traits>
 
 #include "common/hash_range.h"
 
@@ -21,7 +22,8 @@ inline std::string_view get_role_name(ShardRole role) {
   return role == ShardRole::Primary ? "primary" : role == ShardRole::Standby ? "standby" : "fenced";
 }
 
-// CB14: all zero unless the role is Fenced. The shard's Cut entries have a copy.
+// CB14: all zero unless an archiver has fenced the shard for a fence request, which needs cluster
+// version 5. The shard's Cut entries have a copy.
 struct FenceLabel {
   std::uint64_t fence_id = 0;  // Random. It stays the same for as long as the shard is fenced.
   // The last fence request that an archiver has applied, and the archive that has it.
@@ -37,13 +39,33 @@ struct FenceLabel {
   }
 };
 
+// Visits value, which is below 64, and then label if it is set. A bit in value tells which, so an
+// encoding without a label is that of release 0.4.0, also inside another one.
+template <typename Value>
+void visit_with_fence_label(auto& visit, Value& value, auto& label) {
+  constexpr std::uint8_t label_flag = 0x40;
+  auto flagged_value = static_cast<std::uint8_t>(static_cast<std::uint8_t>(value) |
+                                                 (label != FenceLabel() ? label_flag : 0));
+  visit(flagged_value);
+  if constexpr (!std::is_const_v<Value>) {
+    value = static_cast<Value>(flagged_value & ~label_flag);
+    label = {};
+  }
+  if ((flagged_value & label_flag) != 0) {
+    visit(label);
+  }
+}
+
 struct RoleDetail {
   ShardRole role = ShardRole::Primary;
   std::string cursor;  // Opaque to the nodes. Each change brings a new one.
   FenceLabel fence;
 
   bool operator==(const RoleDetail&) const = default;
-  static void visit_fields(auto& self, auto& visit) { visit(self.role, self.cursor, self.fence); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit_with_fence_label(visit, self.role, self.fence);
+    visit(self.cursor);
+  }
 };
 
 // The reply. It has committed.

@@ -27,20 +27,23 @@ bool is_legacy_run(std::string_view entries) {
 }
 
 void convert_legacy_run(ShardId shard, EntryRun& run, std::string& buffer) {
-  if (!is_legacy_run(run.entries)) {
-    return;
-  }
   buffer.clear();
   Position position{run.term, run.previous.index};
-  for (Decoder decoder(run.entries); !decoder.is_at_end();) {
+  std::string_view remainder = run.entries;
+  for (Decoder decoder(remainder); !decoder.is_at_end(); remainder = decoder.get_remainder()) {
     std::string_view entry;
     decoder(entry);
+    if (entry.empty() || has_entry_checksum(entry)) {
+      break;
+    }
     ++position.index;
     const std::string_view body = get_entry_body(entry);
     const EntryHeader header = make_entry_header(shard, position, get_entry_kind(entry), body);
     append_run_item(buffer, {header.data(), header.size()}, body);
   }
-  run.entries = buffer;
+  if (!buffer.empty()) {
+    run.entries = buffer.append(remainder);
+  }
 }
 
 std::string make_legacy_entry(std::string_view entry) {

@@ -17,7 +17,8 @@ struct EntryRun;
 // True if entries, as in an EntryRun, parse as entries without checksums.
 bool is_legacy_run(std::string_view entries);
 
-// Adds the checksums, unless is_legacy_run is false. run then points into buffer.
+// Adds checksums up to the first entry that has one, since a run of 0.4.0 can span the rise to
+// cluster version 4. run may then point into buffer.
 void convert_legacy_run(ShardId shard, EntryRun& run, std::string& buffer);
 
 // Both return the input without checksums. Empty input stays empty.

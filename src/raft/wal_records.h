@@ -15,7 +15,7 @@ namespace tandemkv {
 
 enum class WalRecordType : std::uint8_t {
   HardState = 1,
-  LegacyEntries = 2,  // The WalEntries of releases up to 0.3.3, without checksums.
+  LegacyEntries = 2,  // The WalEntries of releases up to 0.4.0, whose first may lack checksums.
   Witness = 3,
   Checkpoint = 4,
   Entries = 5,

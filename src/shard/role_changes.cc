@@ -48,6 +48,9 @@ Status RoleChanges::append_change(const RoleChange& change) {
   if (state != get_latest_state()) {
     return {};
   }
+  if (change.detail.fence != FenceLabel() && !environment_.has_cluster_version(5)) {
+    return {ErrorCode::Unavailable, "a fence request needs cluster version 5"};
+  }
   // A deferred write may be complete, and would never be replayed into another role (D7).
   if (leader_.is_paused() || !executor_.get_latest().get_unreplayed().is_empty()) {
     return make_error(ErrorCode::Unavailable, "shard {} is paused, or has damaged records",

@@ -15,6 +15,6 @@ using ClusterVersion = std::uint32_t;
 
 // That of the previous release, and of any map or message that names none.
 inline constexpr ClusterVersion min_cluster_version = 3;
-inline constexpr ClusterVersion current_cluster_version = 4;
+inline constexpr ClusterVersion current_cluster_version = 5;
 
 }  // namespace tandemkv

@@ -13,7 +13,7 @@
 namespace tandemkv {
 
 // Covers the store's values and the WAL's records.
-inline constexpr std::uint32_t data_format_version = 7;
+inline constexpr std::uint32_t data_format_version = 8;
 // Has no cluster id. A node upgrades such a directory when it opens it.
 inline constexpr std::uint32_t legacy_data_format_version = 2;
 

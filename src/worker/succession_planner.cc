@@ -39,7 +39,7 @@ void SuccessionPlanner::prepare_successors(const Replica& replica, const WarmReq
   if (const NodeId node = placement[is_first_usable ? 0 : 1]; node != plan.successor.node) {
     plan.successor = {node};
   }
-  if (environment_.has_cluster_version(4)) {
+  if (environment_.has_cluster_version(5)) {
     std::vector<Follower> followers = list_followers(replica, plan);
     choose_substitute(plan, followers);
     announce_order(plan, std::move(followers));

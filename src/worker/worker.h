@@ -55,6 +55,7 @@ class Worker {
   }
 
   void add_connection(ConnectionId connection) { commit_notices_.add_connection(connection); }
+  ClientVersions& get_client_versions() { return client_versions_; }
   void remove_connection(ConnectionId connection) { commit_notices_.remove_connection(connection); }
   // These two return false if the input is malformed.
   bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request) {
@@ -132,6 +133,7 @@ class Worker {
   FlushSchedule flush_schedule_;
   ShardInfoSender info_sender_;
   CommitNotices commit_notices_;
+  ClientVersions client_versions_;
   CheckpointSignals checkpoint_signals_;
   FairQueue fair_queue_;
   AdmissionControl admission_;

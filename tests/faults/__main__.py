@@ -20,7 +20,7 @@ def parse_arguments() -> argparse.Namespace:
                         help=f"default: all of {', '.join(SCENARIOS)}")
     parser.add_argument("--bin-directory", type=Path, default=Path("build/bin"))
     parser.add_argument("--release-bin-directory", type=Path,
-                        default=Path("build/releases/3fa47af/build/bin"),
+                        default=Path("build/releases/a6db2276/build/bin"),
                         help="the previous release, which creates the clusters that grow")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the traffic")
     parser.add_argument("--duration", type=float, default=30, help="seconds of load per scenario")

@@ -89,6 +89,17 @@ TEST(EntryChecksumTest, RefusesEntriesWithoutChecksumsAfterChangedBitOfFirstSize
   EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run), first_position.index);
 }
 
+TEST(EntryChecksumTest, ConvertsRunThatSpansRiseToClusterVersion4) {
+  const std::string entries = encode_to_string(std::string("\1old"), make_checked_entry(1, "new"));
+  EntryRun run = make_checked_run(entries);
+  std::string buffer;
+
+  convert_legacy_run(checksum_shard, run, buffer);
+
+  EXPECT_EQ(run.entries,
+            encode_to_string(make_checked_entry(0, "old"), make_checked_entry(1, "new")));
+}
+
 TEST(EntryChecksumTest, ConvertsEntriesOfEarlierReleasesInBothDirections) {
   const std::string long_body(124, 'x');  // The checksum adds a byte to its size.
   const std::string legacy_entries = encode_to_string(std::string("\1old"), "\1" + long_body);

@@ -45,7 +45,7 @@ def test_cluster_that_was_killed_under_load_opens_whole(commit):
                 # The load may have died between the end of a round and its report.
                 for account, rounds in manifest["rounds"].items():
                     check_account(session, account, rounds, rounds + 2, commit != FIRST_RELEASE)
-            assert cluster.get_status()["cluster_version"] == 4
+            assert cluster.get_status()["cluster_version"] == 5
             cluster.run_client_command("shard", "compare")
             cluster.kill_nodes(1, 2, 3)
 

@@ -8,18 +8,15 @@ import subprocess
 import threading
 
 import pytest
-import tandemkv
 from account_check import check_account
 from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, run_cluster
 from gateway_process import start_gateway
 from load_process import LoadProcess, make_client_environment
-from make_killed_cluster import write_version_1_keys
 from manual_cluster import prepare_cluster, wait_until
 from resp_connection import RespConnection
 from tandemkv import Client
-from test_released_data import FIRST_RELEASE, extract_archive, is_reported_as_duplicate
 
-PREVIOUS_RELEASE = "3fa47af"
+PREVIOUS_RELEASE = "a6db2276"
 RELEASE_DIRECTORY = BIN_DIRECTORY.parent / "releases" / PREVIOUS_RELEASE
 OLD_PROGRAM = RELEASE_DIRECTORY / "build/bin/tandemkv"
 NEW_PROGRAM = BIN_DIRECTORY / "tandemkv"
@@ -110,19 +107,19 @@ def test_upgrades_under_load_without_a_failed_request(cluster):
             cluster.run_client_command("backup", str(cluster.directory / "backup"))
             (cluster.directory / "backup").unlink()
 
-        check_cluster(3, [1, 2, 3])
+        check_cluster(4, [1, 2, 3])
         restart_node(cluster, 1)
-        check_cluster(3, [2, 3])
+        check_cluster(4, [2, 3])
         restart_node(cluster, 1, deletes_data=True)
-        check_cluster(3, [2, 3])  # The old nodes have rebuilt the new one.
+        check_cluster(4, [2, 3])  # The old nodes have rebuilt the new one.
         restart_node(cluster, 2)
-        check_cluster(3, [3])
+        check_cluster(4, [3])
         restart_node(cluster, 3, OLD_PROGRAM, deletes_data=True)
-        check_cluster(3, [3])  # The new nodes have rebuilt the old one.
+        check_cluster(4, [3])  # The new nodes have rebuilt the old one.
         restart_node(cluster, 3)
-        check_cluster(4, [])
-        restart_node(cluster, 1)  # A restart with the entries of version 4.
-        check_cluster(4, [])
+        check_cluster(5, [])
+        restart_node(cluster, 1)  # A restart with the entries of version 5.
+        check_cluster(5, [])
 
         stop_event.set()
         assert gateway_load.result() > 0
@@ -154,7 +151,7 @@ def test_upgrades_zone_by_zone_under_load_without_a_failed_request():
                 load.wait_for_rounds(10)
                 cluster.spawn_nodes(*node_ids)
                 cluster.wait_until_healthy()
-            assert cluster.get_status()["cluster_version"] == 4
+            assert cluster.get_status()["cluster_version"] == 5
             # The old client follows moves of the new version.
             cluster.run_client_command("node", "drain", "1")
             load.wait_for_rounds(10)
@@ -166,15 +163,15 @@ def test_upgrades_zone_by_zone_under_load_without_a_failed_request():
 
 def test_old_programs_cannot_join_or_lower_the_version(cluster):
     restart_node(cluster, 1)
-    wait_for_version(cluster, 3, [2, 3])
-    assert ("cluster version 3, until node 2-3 has been upgraded"
+    wait_for_version(cluster, 4, [2, 3])
+    assert ("cluster version 4, until node 2-3 has been upgraded"
             in cluster.run_client_command("status"))
     restart_node(cluster, 2)
     restart_node(cluster, 3)
-    wait_for_version(cluster, 4, [])
+    wait_for_version(cluster, 5, [])
 
     restart_node(cluster, 3, OLD_PROGRAM, deletes_data=True)
-    wait_until(lambda: "supports only version 3; upgrade that node"
+    wait_until(lambda: "supports only version 4; upgrade that node"
                in (cluster.directory / "node-3.log").read_text())
     map_version = cluster.get_status()["map_version"]
     run_old_command(cluster, "config", "set", "lock_timeout=3s")
@@ -182,27 +179,7 @@ def test_old_programs_cannot_join_or_lower_the_version(cluster):
     assert status["map_version"] > map_version and not status["nodes"][2]["is_up"]
 
     restart_node(cluster, 3)
-    wait_for_version(cluster, 4, [])
-
-
-def test_version_waits_for_keys_that_the_previous_release_has_not_converted():
-    with prepare_cluster(name="released") as cluster:
-        extract_archive(FIRST_RELEASE, cluster.directory)
-        cluster.add_setting('checkpoint_interval = "3600s"')
-        cluster.program = OLD_PROGRAM
-        cluster.spawn_nodes(1, 2, 3)
-        cluster.add_cluster_id()
-        cluster.wait_until_healthy()
-        # As after a run of 0.2.0: no shard is listed as unconverted, and no checkpoint has them.
-        with Client(cluster.config_path, default_timeout=30) as client:
-            keys = write_version_1_keys(tandemkv, client.open_session(), "unconverted")
-        cluster.kill_nodes(1, 2, 3)
-        cluster.program = NEW_PROGRAM
-        cluster.spawn_nodes(1, 2, 3)
-        wait_for_version(cluster, 4, [])
-
-        with Client(cluster.config_path, default_timeout=30) as client:
-            assert all(is_reported_as_duplicate(client, key) for key in keys)
+    wait_for_version(cluster, 5, [])
 
 
 def test_check_fails_while_a_drained_node_holds_the_version_back(cluster):
@@ -225,31 +202,11 @@ def test_check_fails_while_a_drained_node_holds_the_version_back(cluster):
     wait_until(is_only_version_outdated)
     assert "until node 4 has been upgraded or removed" in cluster.get_error("status", "--check")
     cluster.run_client_command("node", "remove", "4")
-    wait_for_version(cluster, 4, [])
+    wait_for_version(cluster, 5, [])
 
 
 def test_local_start_upgrades_one_of_two_sole_replica_nodes():
     with run_cluster("--nodes", "2", program=OLD_PROGRAM) as cluster:
         cluster.program = NEW_PROGRAM
         cluster.restart_node(1)
-        assert "0.3.3 (node 2), 0.4.0 (node 1)" in cluster.run_client_command("status")
-
-
-def test_splits_only_after_nodes_and_clients_have_been_upgraded(cluster):
-    assert "needs a complete upgrade" in cluster.get_error("shard", "split", "--to", 8)
-    old_environment = make_client_environment(RELEASE_DIRECTORY, RELEASE_DIRECTORY / "build")
-    accounts = [f"player:{index},bank:{index}" for index in range(6)]
-    with LoadProcess(old_environment, cluster.config_path, accounts,
-                     cluster.directory / "rounds") as load:
-        for node_id in (1, 2, 3):
-            restart_node(cluster, node_id)
-            cluster.wait_until_healthy()
-        wait_for_version(cluster, 4, [])
-        load.wait_for_rounds(5)
-        assert "upgrade them first" in cluster.get_error("shard", "split", "--to", 8)
-        load.finish_load()
-
-    cluster.run_client_command("shard", "split", "--to", "12")
-    with Client(cluster.config_path, default_timeout=30) as client:
-        for account, rounds in load.count_rounds().items():
-            check_account(client.open_session(), account, rounds, rounds)
+        assert "0.4.0 (node 2), 0.5.0 (node 1)" in cluster.run_client_command("status")

@@ -91,6 +91,10 @@ Status set_cluster_role(RoleClient& client, ShardRole role, std::optional<FenceL
   if (!table.is_ok()) {
     return table.get_status();
   }
+  // Programs of 0.4.0 cannot read a label, and make no fence request.
+  if (request && (request->request_number == 0 || client.get_cluster_version() < 5)) {
+    request.reset();
+  }
   Status first_error;
   for (const ShardId shard : table->list_data_shards()) {
     Result<RoleState> state = client.read_role(*table, shard);
@@ -105,9 +109,9 @@ Status set_cluster_role(RoleClient& client, ShardRole role, std::optional<FenceL
       // A promoted cluster must stay recognizable as one.
       StandbyCursor cursor = decode_standby_cursor(state->detail.cursor).value_or(StandbyCursor());
       FenceLabel fence = request.value_or(FenceLabel());
-      if (role == ShardRole::Fenced) {
-        fence.fence_id =
-            state->detail.role == role ? state->detail.fence.fence_id : make_random_seed();
+      if (request) {
+        const std::uint64_t fence_id = state->detail.fence.fence_id;
+        fence.fence_id = fence_id != 0 ? fence_id : make_random_seed() | 1;
       }
       status = client.change_role(shard, *state, {role, encode_new_cursor(cursor), fence});
     }

@@ -21,6 +21,8 @@ class RoleClient {
   // Takes the newest map of any node.
   Result<ShardTable> fetch_shard_table();
   // Returns Conflict if the shard's hashes are not those of table, which a split has outdated.
+  // As of the last fetch_shard_table.
+  [[nodiscard]] ClusterVersion get_cluster_version() const { return map_.cluster_version; }
   Result<RoleState> read_role(const ShardTable& table, ShardId shard);
   // Replaces state if the shard still has it, and otherwise returns Conflict.
   // Precondition: no other change has the cursor of detail.

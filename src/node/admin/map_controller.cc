@@ -73,9 +73,10 @@ bool MapController::send_reports(const std::vector<MapChange>& reports) {
     return false;
   }
   const auto callback = [this](const Status&) { finish_request(); };
-  // The leader of the metadata shard may have a release that does not read the inbox.
+  // The leader of the metadata shard may have the previous release, which drops a version's report.
   if (const ClusterMap& map = node_.get_cluster_map();
-      map.cluster_version < 4 || map.cluster_id == ClusterId::Legacy) {
+      map.cluster_version < 4 || map.cluster_id == ClusterId::Legacy ||
+      std::ranges::count(reports, MapChangeKind::ReportVersion, &MapChange::kind) > 0) {
     store_.change_map(reports, 1, callback);
     return true;
   }

@@ -119,7 +119,8 @@ struct CutDetail {
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.first_epoch, self.last_epoch, self.hashes, self.time_ms, self.is_time_precise,
-          self.oldest_open_index, self.is_fenced, self.fence);
+          self.oldest_open_index);
+    visit_with_fence_label(visit, self.is_fenced, self.fence);
   }
 };
 
