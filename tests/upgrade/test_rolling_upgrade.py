@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import json
-import shutil
 import subprocess
 import threading
 
@@ -13,54 +12,18 @@ from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY, run_cluster
 from gateway_process import start_gateway
 from load_process import LoadProcess, make_client_environment
 from manual_cluster import prepare_cluster, wait_until
+from previous_release import (NEW_PROGRAM, OLD_PROGRAM, RELEASE_DIRECTORY, create_old_cluster,
+                              requires_history, restart_node, wait_for_version)
 from resp_connection import RespConnection
 from tandemkv import Client
 
-PREVIOUS_RELEASE = "a6db2276"
-RELEASE_DIRECTORY = BIN_DIRECTORY.parent / "releases" / PREVIOUS_RELEASE
-OLD_PROGRAM = RELEASE_DIRECTORY / "build/bin/tandemkv"
-NEW_PROGRAM = BIN_DIRECTORY / "tandemkv"
-
-pytestmark = pytest.mark.skipif(
-    subprocess.run(["git", "cat-file", "-e", PREVIOUS_RELEASE], cwd=SOURCE_DIRECTORY).returncode,
-    reason=f"the checkout's history lacks commit {PREVIOUS_RELEASE}")
-
-
-@pytest.fixture(autouse=True)
-def build_previous_release():
-    subprocess.run([SOURCE_DIRECTORY / "scripts/build-release", PREVIOUS_RELEASE,
-                    RELEASE_DIRECTORY], check=True)
+pytestmark = requires_history
 
 
 @pytest.fixture
 def cluster():
-    with prepare_cluster(shard_count=6) as cluster:
-        cluster.config_path.write_text(cluster.config_path.read_text().replace(
-            "[settings]", '[settings]\ncheckpoint_interval = "1s"\nretained_log_bytes = "64KiB"'))
-        cluster.program = OLD_PROGRAM
-        cluster.create_cluster(1, 2, 3)
-        cluster.program = NEW_PROGRAM
+    with create_old_cluster(shard_count=6) as cluster:
         yield cluster
-
-
-def restart_node(cluster, node_id, program=NEW_PROGRAM, deletes_data=False):
-    process = cluster.processes.pop(node_id)
-    process.terminate()  # A crash may lose causal writes, which fails a request.
-    process.wait(timeout=60)
-    if deletes_data:
-        shutil.rmtree(cluster.get_data_directory(node_id))
-    cluster.program = program
-    cluster.spawn_nodes(node_id)
-    cluster.program = NEW_PROGRAM
-
-
-def wait_for_version(cluster, expected_version, expected_outdated_nodes):
-    def has_version():
-        status = cluster.get_status()
-        return (status["is_healthy"] and status["cluster_version"] == expected_version
-                and status["outdated_nodes"] == expected_outdated_nodes)
-
-    wait_until(has_version)
 
 
 def run_old_command(cluster, *arguments):
