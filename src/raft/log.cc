@@ -155,12 +155,16 @@ inline void Log::add_offset(std::size_t entry_bytes) {
   node_byte_count_ += entry_bytes + slot_bytes;
 }
 
-std::string_view Log::append_entry(Term term, std::string_view prefix, std::string_view suffix) {
+std::span<char> Log::append_entry(Term term, std::string_view prefix, std::string_view middle,
+                                  std::string_view suffix) {
   enter_term(term);
-  const std::size_t entry_bytes = prefix.size() + suffix.size();
+  const std::size_t entry_bytes = prefix.size() + middle.size() + suffix.size();
   const std::size_t size = get_varint_size(entry_bytes) + entry_bytes;
   char* const payload = write_varint(allocate_bytes(size), entry_bytes);
-  std::ranges::copy(suffix, std::ranges::copy(prefix, payload).out);
+  // Not std::ranges::copy, which libstdc++ 12 compiles to a loop over bytes for a const source.
+  char* cursor = std::copy_n(prefix.data(), prefix.size(), payload);
+  cursor = std::copy_n(middle.data(), middle.size(), cursor);
+  std::copy_n(suffix.data(), suffix.size(), cursor);
   add_offset(size);
   return {payload, entry_bytes};
 }

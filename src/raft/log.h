@@ -79,8 +79,9 @@ class Log {
     prefetch_bytes(free_bytes_.data(), std::min<std::size_t>(free_bytes_.size(), 256));
     prefetch_line(&end_offsets_[get_slot(last_index_)]);
   }
-  // Appends one entry, the concatenation of prefix and suffix. Returns the stored copy.
-  std::string_view append_entry(Term term, std::string_view prefix, std::string_view suffix = {});
+  // Appends one entry, the concatenation of the three parts. Returns the stored copy.
+  std::span<char> append_entry(Term term, std::string_view prefix, std::string_view middle = {},
+                               std::string_view suffix = {});
   // Appends entries of an EntryRun, up to the first whose kind is stop_kind. Returns the rest.
   std::string_view append_entries(Term term, std::string_view entries, std::uint8_t stop_kind);
   void truncate_after(LogIndex index);

@@ -54,9 +54,9 @@ void RaftLeader::append_view(std::vector<Member> members) {
   flush_log();
 }
 
-std::string_view RaftLeader::append_entry(std::string_view entry) {
+std::string_view RaftLeader::append_entry(std::string_view entry, std::string_view suffix) {
   environment_.flush_schedule.schedule_flush(state_.get_shard());
-  return state_.create_entry(term_, entry);
+  return state_.create_entry(term_, entry, suffix);
 }
 
 void RaftLeader::send_to_followers(const auto& message) {

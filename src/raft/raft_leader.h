@@ -22,9 +22,10 @@ class RaftLeader {
   // F3: the leader serves once this entry has committed.
   void append_first_view();
 
-  // Appends an entry, which the end of the batch window flushes. Returns the stored bytes.
-  // Precondition: the entry starts with its kind, which is not view_entry_kind.
-  std::string_view append_entry(std::string_view entry);
+  // Appends entry followed by suffix as one entry, which the end of the batch window flushes.
+  // Returns the stored bytes. Precondition: entry starts with its kind, which is not
+  // view_entry_kind.
+  std::string_view append_entry(std::string_view entry, std::string_view suffix = {});
   // Writes the new entries to the WAL and sends them to the followers.
   void flush_log();
   // A request waits for the commit of index, so neither its flush nor the members' replies wait for

@@ -138,23 +138,29 @@ Trust RaftState::get_durable_trust() const {
              : std::min(previous_trust_, get_trust());
 }
 
-std::string_view RaftState::create_entry(Term term, std::string_view entry) {
+std::string_view RaftState::create_entry(Term term, std::string_view entry,
+                                         std::string_view suffix) {
   CHECK_INVARIANT(!entry.empty() && !has_entry_checksum(entry),
                   "a new entry of {} bytes in shard={} starts with no kind up to {}", entry.size(),
                   get_shard(), entry_kind_mask);
-  const std::string_view body = get_entry_body(entry);
-  const EntryHeader header = make_entry_header(get_shard(), {term, log_.get_last_index() + 1},
-                                               get_entry_kind(entry), body);
-  return append_entry(term, {header.data(), header.size()}, body);
+  // The body is contiguous only in the log, so its checksum is filled in there.
+  const EntryHeader blank_header{static_cast<char>(get_entry_kind(entry) | entry_checksum_flag)};
+  const std::span<char> bytes =
+      append_entry(term, {blank_header.data(), blank_header.size()}, get_entry_body(entry), suffix);
+  const std::string_view stored_entry(bytes.data(), bytes.size());
+  std::ranges::copy(make_entry_header(get_shard(), log_.get_last_position(), get_entry_kind(entry),
+                                      get_entry_body(stored_entry)),
+                    bytes.begin());
+  return stored_entry;
 }
 
-std::string_view RaftState::append_entry(Term term, std::string_view prefix,
-                                         std::string_view suffix) {
+std::span<char> RaftState::append_entry(Term term, std::string_view prefix, std::string_view middle,
+                                        std::string_view suffix) {
   CHECK_INVARIANT(!is_frozen_, "an entry follows index={} of shard={}, whose log is frozen",
                   log_.get_last_index(), get_shard());
-  const std::string_view entry = log_.append_entry(term, prefix, suffix);
-  if (get_entry_kind(entry) == view_entry_kind) {
-    check_view(pending_views_.emplace_back(decode_view_entry(entry)));
+  const std::span<char> entry = log_.append_entry(term, prefix, middle, suffix);
+  if (get_entry_kind(prefix) == view_entry_kind) {
+    check_view(pending_views_.emplace_back(decode_view_entry({entry.data(), entry.size()})));
   }
   return entry;
 }

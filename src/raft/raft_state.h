@@ -72,9 +72,9 @@ class RaftState {
   }
   [[nodiscard]] bool has_pending_view() const { return !pending_views_.empty(); }
 
-  // Appends a leader's new entry with its checksum to the log in memory, and returns the stored
-  // bytes. Precondition: entry starts with its kind.
-  std::string_view create_entry(Term term, std::string_view entry);
+  // Appends a leader's new entry, which is entry followed by suffix, with its checksum to the log
+  // in memory, and returns the stored bytes. Precondition: entry starts with its kind.
+  std::string_view create_entry(Term term, std::string_view entry, std::string_view suffix = {});
   // Raft's consistency rule, for the entries before any bad one. Writes nothing to the WAL.
   MergeResult merge_run(EntryRun& run);
   // L4: returns the first index from first_index to last_index whose entry is bad, or 0.
@@ -166,7 +166,8 @@ class RaftState {
   void record_log_conflict(NodeId leader, Term term) { log_conflicts_[leader] = term; }
 
  private:
-  std::string_view append_entry(Term term, std::string_view prefix, std::string_view suffix = {});
+  std::span<char> append_entry(Term term, std::string_view prefix, std::string_view middle = {},
+                               std::string_view suffix = {});
   // Returns the last index of run, or nothing if a committed entry does not match.
   std::optional<LogIndex> merge_entries(const EntryRun& run, bool& has_new_entries);
   void exclude_until_position(Position lost_position);

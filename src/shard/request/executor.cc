@@ -71,10 +71,17 @@ void Executor::add_pending_entry(const Entry& entry, std::string_view stored_ent
 void Executor::append_entry(const Entry& entry) {
   ByteBuffer& encoded_entry = environment_.scratch.encoded_record;
   encoded_entry.clear_contents();
-  encode_fields(encoded_entry, entry);
-  const std::string_view stored_entry = leader_.append_entry(encoded_entry.get_view());
+  // The effects end the entry and can have megabytes, so only the log copies them. Their size
+  // replaces the last byte, which is the size of the empty effects.
+  Entry header = entry;
+  header.effects = {};
+  encode_fields(encoded_entry, header);
+  encoded_entry.set_size(encoded_entry.get_size() - 1);
+  encode_fields(encoded_entry, entry.effects.size());
+  const std::string_view stored_entry =
+      leader_.append_entry(encoded_entry.get_view(), entry.effects);
   // No pool accounts for these buffers.
-  if (stored_entry.size() > max_unpaced_bytes) [[unlikely]] {
+  if (encoded_entry.get_size() > max_unpaced_bytes) [[unlikely]] {
     encoded_entry = {};
   }
   add_pending_entry(entry, stored_entry, log_.get_last_index());

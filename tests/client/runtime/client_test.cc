@@ -85,7 +85,10 @@ TEST_P(ClientTest, ImportedSessionSeesCausalWriteOfLargestValue) {
   ASSERT_THAT(session.execute_request(Request(Causal).set_field(buyer, "save", value)),
               HasCode(ErrorCode::Ok));
   Client other_client = cluster.open_client();
-  Result<Session> imported = other_client.import_session(*session.export_token());
+  const Result<std::string> token = session.export_token();
+  ASSERT_TRUE(token.is_ok()) << token.get_status().message;
+  Result<Session> imported = other_client.import_session(*token);
+  ASSERT_TRUE(imported.is_ok()) << imported.get_status().message;
   const Reply reply = imported->execute_request(Request(Causal).get_field(buyer, "save"));
   EXPECT_TRUE(reply.results.at(0).value == value);
   EXPECT_EQ(other_client.import_session("text").get_status().code, ErrorCode::InvalidArgument);
