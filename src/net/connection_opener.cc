@@ -96,10 +96,16 @@ void ConnectionOpener::run_timers() {
   if (!rotation_ || now < rotation_->get_deadline()) {
     return;
   }
-  if (auto [connection, error] = rotation_->run_pending_work(now); !error.is_ok()) {
-    connections_.fail_connection(*connection, std::move(error));
-  } else if (connection != nullptr) {
-    connections_.mark_dirty(*connection);
+  for (auto& [connection, error] : rotation_->run_pending_work(now)) {
+    // Two actions can name one connection.
+    if (connection == nullptr || connection->phase != TcpConnection::Phase::Open) {
+      continue;
+    }
+    if (error.is_ok()) {
+      connections_.mark_dirty(*connection);
+    } else {
+      connections_.fail_connection(*connection, std::move(error));
+    }
   }
 }
 

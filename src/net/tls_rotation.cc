@@ -1,6 +1,7 @@
 #include "net/tls_rotation.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "net/connection_slot.h"
 
@@ -11,6 +12,11 @@ namespace {
 // connections take a small share of the event loop.
 constexpr Duration check_interval = std::chrono::milliseconds(5);
 constexpr Duration answer_timeout = std::chrono::seconds(10);
+// After the removal of an authority, answer_timeout counts from the removal. So the checks then
+// take at most this period, and leave each connection at least min_answer_timeout.
+constexpr Duration removal_check_period = std::chrono::seconds(4);
+constexpr Duration min_answer_timeout = std::chrono::seconds(5);
+constexpr std::size_t max_checks_per_iteration = 256;
 
 // The server of an outbound connection may only be of a release that cannot prove its certificate.
 // A new connection then succeeds.
@@ -27,37 +33,62 @@ void TlsRotation::update_connection(TcpConnection& connection) {
   }
 }
 
-TlsRotation::Action TlsRotation::run_pending_work(Instant now) {
+void TlsRotation::poll_credentials(Instant now) {
+  poll_time_ = credentials_.poll_files(now);
+  const auto previous = std::exchange(context_, credentials_.get_context());
+  if (previous == context_) {
+    return;
+  }
+  if (!context_->has_authorities_of(*previous)) {
+    removal_time_ = now;
+  }
+  unchecked_connections_.clear();
+  for (const auto& connection : slots_) {
+    if (connection->phase == TcpConnection::Phase::Open && connection->tls) {
+      update_connection(*connection);
+    }
+  }
+}
+
+std::size_t TlsRotation::count_due_checks(Instant now) const {
+  if (!removal_time_) {
+    return 1;
+  }
+  const auto interval_count = static_cast<std::size_t>(
+      std::max<Duration::rep>((*removal_time_ + removal_check_period - now) / check_interval, 1));
+  return std::min(unchecked_connections_.size() / interval_count + 1, max_checks_per_iteration);
+}
+
+std::vector<TlsRotation::Action> TlsRotation::run_pending_work(Instant now) {
   if (now >= poll_time_) {
-    poll_time_ = credentials_.poll_files(now);
-    if (const auto previous = std::exchange(context_, credentials_.get_context());
-        previous != context_) {
-      unchecked_connections_.clear();
-      for (const auto& connection : slots_) {
-        if (connection->phase == TcpConnection::Phase::Open && connection->tls) {
-          update_connection(*connection);
-        }
-      }
+    poll_credentials(now);
+  }
+  std::vector<Action> actions;
+  if (now < check_time_) {
+    return actions;
+  }
+  // Without the issuer, the check of a distrusted certificate verifies no signature.
+  for (; !answer_deadlines_.empty() && now >= answer_deadlines_.begin()->first &&
+         actions.size() < max_checks_per_iteration;
+       answer_deadlines_.erase(answer_deadlines_.begin())) {
+    if (TcpConnection* connection = find_open_connection(answer_deadlines_.begin()->second)) {
+      actions.push_back(check_answer(*connection));
     }
   }
-  while (now >= check_time_ && !answer_deadlines_.empty() &&
-         now >= answer_deadlines_.front().second) {
-    TcpConnection* connection = find_open_connection(answer_deadlines_.front().first);
-    answer_deadlines_.pop_front();
-    if (connection != nullptr) {
-      check_time_ = now + check_interval;
-      return check_answer(*connection);
+  for (const std::size_t max_count = count_due_checks(now);
+       !unchecked_connections_.empty() && actions.size() < max_count;
+       unchecked_connections_.pop_front()) {
+    if (TcpConnection* connection = find_open_connection(unchecked_connections_.front())) {
+      actions.push_back(check_connection(*connection, now));
     }
   }
-  while (now >= check_time_ && !unchecked_connections_.empty()) {
-    TcpConnection* connection = find_open_connection(unchecked_connections_.front());
-    unchecked_connections_.pop_front();
-    if (connection != nullptr) {
-      check_time_ = now + check_interval;
-      return check_connection(*connection, now);
-    }
+  if (unchecked_connections_.empty()) {
+    removal_time_.reset();
   }
-  return {};
+  if (!actions.empty()) {
+    check_time_ = now + check_interval;
+  }
+  return actions;
 }
 
 Instant TlsRotation::get_deadline() const {
@@ -66,7 +97,7 @@ Instant TlsRotation::get_deadline() const {
   }
   return answer_deadlines_.empty()
              ? poll_time_
-             : std::min(poll_time_, std::max(check_time_, answer_deadlines_.front().second));
+             : std::min(poll_time_, std::max(check_time_, answer_deadlines_.begin()->first));
 }
 
 TcpConnection* TlsRotation::find_open_connection(ConnectionId id) const {
@@ -87,7 +118,9 @@ TlsRotation::Action TlsRotation::check_connection(TcpConnection& connection, Ins
   if (connection.is_inbound && !connection.tls->request_certificate(connection.wire_output)) {
     return {&connection, make_distrust_error(connection)};
   }
-  answer_deadlines_.emplace_back(connection.id, now + answer_timeout);
+  answer_deadlines_.emplace(
+      std::max(removal_time_.value_or(now) + answer_timeout, now + min_answer_timeout),
+      connection.id);
   return {&connection};
 }
 

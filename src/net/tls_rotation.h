@@ -2,8 +2,9 @@
 
 #include <cstddef>
 #include <deque>
+#include <map>
 #include <memory>
-#include <utility>
+#include <optional>
 #include <vector>
 
 #include "net/credentials.h"
@@ -35,12 +36,14 @@ class TlsRotation {
   void adopt_session(const TcpConnection& connection) {
     unchecked_connections_.push_back(connection.id);
   }
-  // Checks at most one connection.
-  [[nodiscard]] Action run_pending_work(Instant now);
+  // Checks a bounded number of connections.
+  [[nodiscard]] std::vector<Action> run_pending_work(Instant now);
   [[nodiscard]] Instant get_deadline() const;
 
  private:
   [[nodiscard]] TcpConnection* find_open_connection(ConnectionId id) const;
+  void poll_credentials(Instant now);
+  [[nodiscard]] std::size_t count_due_checks(Instant now) const;
   Action check_connection(TcpConnection& connection, Instant now);
   Action check_answer(TcpConnection& connection);
 
@@ -49,8 +52,10 @@ class TlsRotation {
   std::shared_ptr<const TlsContext> context_;
   Instant poll_time_;
   Instant check_time_;  // The earliest for the next check of a connection.
+  // When a reload removed an authority. It is reset once every connection has been checked.
+  std::optional<Instant> removal_time_;
   std::deque<ConnectionId> unchecked_connections_;
-  std::deque<std::pair<ConnectionId, Instant>> answer_deadlines_;  // In ascending order.
+  std::multimap<Instant, ConnectionId> answer_deadlines_;
 };
 
 }  // namespace tandemkv
