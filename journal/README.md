@@ -28,6 +28,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [additions](protocol/additions.md): `add_to_field`, whose prepares do not conflict
 - [lock-order](protocol/lock-order.md): Start times, wounds, and queues for several hot records
 - [request-counters](protocol/request-counters.md): Limits on the epochs and ids in a request
+- [request-parts](protocol/request-parts.md): One place divides a request, and one table authorizes it
 - [fences](protocol/fences.md): Stopping the indeterminate writes of other gateways and of interrupted commands
 - [cluster-time](protocol/cluster-time.md): Deadlines that no single clock can move
 - [logged-cuts](protocol/logged-cuts.md): Consistent cuts that any reader of the logs can find

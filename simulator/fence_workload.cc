@@ -30,6 +30,10 @@ void FenceWorkload::start_write() {
   for (auto count = random_.draw_integer(1, std::ssize(shards_)); count > 0; --count) {
     const std::string key =
         make_shard_key("fenced", random_.draw_item(shards_), cluster_.get_config().shard_count);
+    if (request.get_encoded_operations().empty() && random_.draw_item({false, true})) {
+      // R12: on contended records, its part is a leading prepare (T12) that can store a failure.
+      request.set_idempotency_key(fmt::format("{{{}}}:fenced:{}", key, field), 1h);
+    }
     request.set_field(key, field, "1");
     write.read.get_field(key, field);
   }

@@ -175,10 +175,11 @@ void ClientCore::submit_request(SessionId session, RequestNumber number, Request
 
 void ClientCore::submit_bounded_request(SessionId session, RequestNumber number, Request request,
                                         std::uint64_t settings_version_bound,
-                                        ReplyCallback callback, bool is_from_reader) {
-  implementation_->scheduler.submit_request(session, number, std::move(request), std::nullopt,
-                                            std::move(callback), Delivery::AtCallback,
-                                            settings_version_bound, is_from_reader);
+                                        ReplyCallback callback, bool is_from_reader,
+                                        bool is_unlocked_read) {
+  implementation_->scheduler.submit_request(
+      session, number, std::move(request), std::nullopt, std::move(callback), Delivery::AtCallback,
+      {settings_version_bound, is_from_reader, is_unlocked_read});
 }
 
 void ClientCore::record_submission(bool is_independent) {

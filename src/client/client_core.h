@@ -40,9 +40,11 @@ class ClientCore {
   // Like submit_request, for a write that was built from get_strong_only_fields. Unless
   // settings_version_bound is 0, it fails with Unavailable if the stored settings have reached it.
   // is_from_reader says that the request is that of a gateway's client with reader credentials.
+  // With is_unlocked_read, a request without a mutation is one strong read per shard, to which the
+  // size limits apply. A causal one is still a transaction if a split has separated its keys (SP8).
   void submit_bounded_request(SessionId session, RequestNumber number, Request request,
                               std::uint64_t settings_version_bound, ReplyCallback callback,
-                              bool is_from_reader = false);
+                              bool is_from_reader = false, bool is_unlocked_read = false);
   // May precede submit_request. is_independent says that the program has so many other sessions
   // that a short wait of this request would not delay its next submission.
   void record_submission(bool is_independent);

@@ -53,12 +53,13 @@ std::optional<OperationFailure> find_failure(const RequestPart& part, const Call
 // part.
 std::optional<RequestPlan> plan_confirmation(const RequestPlan& plan,
                                              const OperationFailure& failure) {
-  RequestPlan confirmation{.kind = plan.kind,
+  RequestPlan confirmation{.options = plan.options,
+                           .kind = plan.kind,
                            .has_mutation = plan.has_mutation,
                            .operation_count = plan.operation_count + 2,
-                           .settings_version_bound = plan.settings_version_bound,
+
                            .named_decider = failure.shard,
-                           .is_from_reader = plan.is_from_reader,
+
                            .retries_conflicts = plan.retries_conflicts,
                            .reserves_results = plan.reserves_results};
   bool has_false_condition = false;

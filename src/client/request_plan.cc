@@ -1,5 +1,7 @@
 #include "client/request_plan.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -74,6 +76,18 @@ Status check_reserved_operations(Operations operations, bool permits_reserved_ke
   return {};
 }
 
+Status check_unlocked_read(const Request& request, const RequestPlan& plan) {
+  CHECK_INVARIANT(!plan.has_mutation, "a request with is_unlocked_read has a mutation");
+  std::vector<Operation> operations;
+  Status status = plan.parts.empty()
+                      ? decode_operations(request.get_encoded_operations(), operations)
+                      : Status{};
+  for (auto part = plan.parts.begin(); part != plan.parts.end() && status.is_ok(); ++part) {
+    status = decode_operations(part->operations, operations);
+  }
+  return status;
+}
+
 // Replaces the outcome in reply by the stored one in result, which is the result of a part whose
 // outcome is Duplicate. Returns false if it is malformed.
 bool decode_stored_outcome(const RequestPlan& plan, std::string_view result, Reply& reply) {
@@ -135,8 +149,10 @@ bool RequestPlan::uses_shard(ShardId other_shard) const {
 Status RequestPlanner::plan_request(const Request& request, std::optional<ShardId> fixed_shard,
                                     RequestPlan& plan) {
   plan.split_count = context_.shards.get_split_count();
-  if (Status status = decode_operations(request.get_encoded_operations(), operations_);
-      !status.is_ok()) {
+  if (plan.options.is_unlocked_read && !request.get_encoded_operations().empty()) [[unlikely]] {
+    operations_ = request.get_operations();  // The limits apply to each part.
+  } else if (Status status = decode_operations(request.get_encoded_operations(), operations_);
+             !status.is_ok()) {
     return status;
   }
   if (Status status = check_reserved_operations(operations_, request.permits_reserved_keys());
@@ -161,7 +177,12 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
                : start.get_status();
   }
   if (!plan.has_idempotency_key) {
-    return assign_shards(request, fixed_shard, plan);
+    const Status status = assign_shards(request, fixed_shard, plan);
+    return status.is_ok() && plan.options.is_unlocked_read ? check_unlocked_read(request, plan)
+                                                           : status;
+  }
+  if (is_preview(operations_)) {
+    return {ErrorCode::InvalidArgument, "a preview cannot have an idempotency key"};
   }
   plan.has_several_keys = request.get_idempotency_keys().size() > 1;
   plan.fingerprint = compute_fingerprint(request);
@@ -202,7 +223,8 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
     }
   }
   if (request.get_consistency() == Consistency::Strong) {
-    const bool needs_locks = has_many_shards && !is_preview(operations_);
+    const bool needs_locks =
+        has_many_shards && !is_preview(operations_) && !plan.options.is_unlocked_read;
     plan.kind =
         plan.has_mutation || needs_locks ? RequestKind::StrongWrite : RequestKind::StrongRead;
   } else if (plan.has_mutation && has_many_shards) {
@@ -213,6 +235,11 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
     }
     COVER_BRANCH("SP8_causal_write_spans_split");
     plan.kind = RequestKind::StrongWrite;  // It was valid before the split, and stays atomic.
+  } else if (has_many_shards && !is_preview(operations_) && has_split_separated_keys()) {
+    COVER_BRANCH("SP8_causal_read_spans_split");
+    plan.kind = RequestKind::StrongWrite;  // It has read those keys at one instant, and still does.
+  } else if (plan.options.is_unlocked_read) {
+    plan.kind = RequestKind::StrongRead;
   } else {
     plan.kind = plan.has_mutation ? RequestKind::CausalWrite : RequestKind::CausalRead;
   }
@@ -226,6 +253,21 @@ std::size_t RequestPlanner::count_keys_in_founding_shard(std::string_view key) c
   });
 }
 
+// Returns true if two keys are on different shards, and were on one founding shard.
+bool RequestPlanner::has_split_separated_keys() const {
+  if (context_.shards.get_split_count() == 0) {
+    return false;
+  }
+  absl::flat_hash_map<ShardId, ShardId> shards;  // By founding shard.
+  for (std::size_t index = 0; index < operations_.size(); ++index) {
+    const ShardId founding_shard = get_founding_shard(operations_[index].key);
+    if (shards.try_emplace(founding_shard, shards_[index]).first->second != shards_[index]) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Status RequestPlanner::split_operations(RequestPlan& plan) {
   const auto inserted_count = static_cast<std::uint32_t>(operations_.size() - plan.operation_count);
   plan.parts.reserve(plan.has_idempotency_key ? 3 : 2);
@@ -236,14 +278,23 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
     const auto skipped_shards = std::span(shards_).subspan(index + 1, operation.skip_count);
     if (std::any_of(skipped_shards.begin(), skipped_shards.end(),
                     [&](ShardId skipped_shard) { return skipped_shard != shard; })) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "operation {}: skip_count={} covers an operation on another shard",
-                        index - inserted_count, operation.skip_count);
+      plan.refusal = make_error(ErrorCode::InvalidArgument,
+                                "operation {}: skip_count={} covers an operation on another shard",
+                                index - inserted_count, operation.skip_count);
+      // The request may have been applied before a split separated these keys.
+      const bool was_valid = std::ranges::all_of(
+          std::span(operations_).subspan(index + 1, operation.skip_count),
+          [&](const Operation& skipped) {
+            return get_founding_shard(skipped.key) == get_founding_shard(operation.key);
+          });
+      if (!plan.has_idempotency_key || !was_valid) {
+        return plan.refusal;
+      }
     }
     const auto found_part = find_part(plan.parts, shard);
     RequestPart& part =
         found_part != plan.parts.end() ? *found_part : plan.parts.emplace_back(RequestPart{shard});
-    // G3: its caller has sent it to one shard, and after a split each part must remain a read.
+    // G3: each part of a preview is one. It has the kind of a read, so no node would apply it.
     if (part.operations.empty() && is_preview(operations_) &&
         operation.kind != OperationKind::Preview) [[unlikely]] {
       append_operation(part.operations, {OperationKind::Preview, operation.key});
@@ -261,6 +312,24 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
     }
   }
   return {};
+}
+
+bool reserve_part_results(MemoryBudget& budget, const RequestPart& part, std::size_t copy_count,
+                          Reply& reply, std::optional<Reservation>& reservation) {
+  std::size_t byte_count = reservation ? reservation->get_byte_count() : 0;
+  for (const std::uint32_t index : part.operation_indexes) {
+    byte_count +=
+        index < reply.results.size() ? copy_count * count_result_bytes(reply.results[index]) : 0;
+  }
+  const bool is_refused = reply.is_ok() && budget.is_full_for(MemoryPool::Transactions, byte_count);
+  if (is_refused) {
+    reply.status = {ErrorCode::Overloaded, "the memory for results of several shards is full"};
+  }
+  if (!reply.is_ok()) {
+    reply.results = std::vector<OperationResult>(reply.results.size());
+  }
+  reservation = budget.reserve_bytes(MemoryPool::Transactions, reply.is_ok() ? byte_count : 0);
+  return !is_refused;
 }
 
 void merge_part_result(const RequestPlan& plan, const CallResult& result,

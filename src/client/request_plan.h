@@ -26,8 +26,16 @@ struct RequestPart {
   absl::InlinedVector<std::uint64_t, 2> record_hashes;
 };
 
+// What a submission adds to its Request. Every plan of the request has the same values.
+struct PlanOptions {
+  std::uint64_t settings_version_bound = 0;  // For the ClientRequest of each part.
+  bool is_from_reader = false;               // T10: it must defer no cancellation.
+  bool is_unlocked_read = false;             // See ClientCore::submit_bounded_request.
+};
+
 // A validated request, divided by shard.
 struct RequestPlan {
+  PlanOptions options;
   RequestKind kind = RequestKind::Flush;  // Of each part, or of a transaction's decider part.
   ShardId shard{};                        // Of the first part.
   bool has_mutation = false;
@@ -36,16 +44,17 @@ struct RequestPlan {
   bool has_several_keys = false;
   std::uint64_t fingerprint = 0;  // If has_idempotency_key.
   std::size_t operation_count = 0;
-  std::size_t split_count = 0;               // Of the table from which it was made.
-  std::uint64_t settings_version_bound = 0;  // For the ClientRequest of each part.
-  std::optional<ShardId> named_decider;      // From Request::set_decider.
-  bool is_from_reader = false;               // T10: it must defer no cancellation.
+  std::size_t split_count = 0;           // Of the table from which it was made.
+  std::optional<ShardId> named_decider;  // From Request::set_decider.
   bool retries_conflicts = true;
   bool reserves_results =
       false;  // The client has a budget, and an operation returns stored values.
   // The part of the result key is first. Empty if the request's own encoding goes to
   // shard unchanged.
   std::vector<RequestPart> parts;
+  // I4: a split has made the keyed request invalid. It only reads its keys, and gets this error if
+  // they are unused.
+  Status refusal;
 
   // On one shard too, several idempotency keys can need further requests (I1, I3).
   [[nodiscard]] bool is_transaction() const {
@@ -70,6 +79,7 @@ class RequestPlanner {
     return context_.shards.get_earlier_shard(get_key_hash(key), 0);
   }
   [[nodiscard]] std::size_t count_keys_in_founding_shard(std::string_view key) const;
+  [[nodiscard]] bool has_split_separated_keys() const;
   Status split_operations(RequestPlan& plan);
 
   const ClientContext& context_;
@@ -88,6 +98,11 @@ RequestPlan plan_failure_claim(const RequestPlan& plan, std::string_view failure
 
 // Returns the operations that test the idempotency keys of part, except the first skipped_count.
 std::string encode_key_lookup(const RequestPart& part, std::size_t skipped_count);
+
+// Adds copy_count times the results of part in reply to reservation. If budget lacks room, it sets
+// reply.status to Overloaded and returns false. It frees the results of a reply that has failed.
+bool reserve_part_results(MemoryBudget& budget, const RequestPart& part, std::size_t copy_count,
+                          Reply& reply, std::optional<Reservation>& reservation);
 
 // Adds the result of one part to reply, whose results has one item per operation. Of several
 // errors, it keeps the most informative. operation_indexes is empty for an undivided request.

@@ -71,15 +71,13 @@ void SessionScheduler::wake_waiting_tasks() {
 
 void SessionScheduler::submit_request(SessionId session, RequestNumber number, Request request,
                                       std::optional<ShardId> fixed_shard, ReplyCallback callback,
-                                      Delivery delivery, std::uint64_t settings_version_bound,
-                                      bool is_from_reader) {
+                                      Delivery delivery, const PlanOptions& options) {
   Task& task = create_task(session, number, std::move(callback), delivery,
                            request.get_timeout().value_or(context_.options.default_timeout));
   if (!request.get_conflict_retry()) {
     task.retry_deadline = {};
   }
-  task.plan.settings_version_bound = settings_version_bound;
-  task.plan.is_from_reader = is_from_reader;
+  task.plan.options = options;
   // A refused request needs its plan too, which says whether it is a write (L2).
   if (Status status = planner_.plan_request(request, fixed_shard, task.plan); !status.is_ok()) {
     task.reply.status = std::move(status);
@@ -122,6 +120,7 @@ SessionScheduler::Task& SessionScheduler::create_task(SessionId session, Request
   task.number = number;
   task.callback = callback ? std::move(callback) : [](const Reply& /*reply*/) {};
   task.is_admitted = false;
+  task.is_indeterminate = false;
   task.attempts = {};
   task.refused_parts.clear();
   task.is_repeating_parts = false;
@@ -202,8 +201,7 @@ void SessionScheduler::advance_task(Task& task) {
 // SP4. Precondition: no attempt of the old plan can take effect.
 void SessionScheduler::plan_task_again(Task& task) {
   COVER_BRANCH("SP8_request_planned_again");
-  task.plan = {.settings_version_bound = task.plan.settings_version_bound,
-               .is_from_reader = task.plan.is_from_reader};
+  task.plan = {.options = task.plan.options};
   task.refused_parts.clear();
   task.is_repeating_parts = false;
   task.part_result_bytes = 0;
@@ -314,8 +312,8 @@ void SessionScheduler::start_calls(Task& task) {
   if (plan.is_transaction()) {
     task.call_count = 1;
     coordinator_.start_transaction(
-        {plan, task.reply, task.attempts, task.deadline, task.session->dependency_shard,
-         task.dependency},
+        {plan, task.reply, task.attempts, task.deadline, task.is_indeterminate,
+         task.session->dependency_shard, task.dependency},
         [this, &task](const CallResult& result) { handle_result(task, nullptr, result); });
   } else if (plan.parts.empty()) {
     start_part(task, plan.shard, task.request.get_encoded_operations(), nullptr);
@@ -330,7 +328,7 @@ void SessionScheduler::start_part(Task& task, ShardId shard, std::string_view op
                                   const RequestPart* part) {
   SessionState& session = *task.session;
   ClientRequest request{.kind = task.plan.kind, .shard = shard, .operations = operations};
-  request.settings_version_bound = task.plan.settings_version_bound;
+  request.settings_version_bound = task.plan.options.settings_version_bound;
   if (session.dependency_shard == shard) {
     request.dependency = session.dependency;
   }
@@ -338,15 +336,17 @@ void SessionScheduler::start_part(Task& task, ShardId shard, std::string_view op
     request.fast_completion = std::exchange(session.fast_completion, {});
   }
   ++task.call_count;
+  const CallOptions options{.is_task_indeterminate = &task.is_indeterminate};
   // std::function stores two pointers without an allocation, but not three.
   if (part == nullptr) {
-    caller_.start_call(std::move(request), task.deadline, [this, &task](const CallResult& result) {
-      handle_result(task, nullptr, result);
-    });
+    caller_.start_call(
+        std::move(request), task.deadline,
+        [this, &task](const CallResult& result) { handle_result(task, nullptr, result); }, options);
   } else {
     caller_.start_call(
         std::move(request), task.deadline,
-        [this, &task, part](const CallResult& result) { handle_result(task, part, result); });
+        [this, &task, part](const CallResult& result) { handle_result(task, part, result); },
+        options);
   }
 }
 
@@ -389,6 +389,7 @@ bool SessionScheduler::postpone_refused_part(Task& task, const RequestPart& part
 void SessionScheduler::handle_result(Task& task, const RequestPart* part,
                                      const CallResult& result) {
   if (!result.is_final) {
+    task.is_indeterminate = true;
     if (task.plan.has_mutation) {
       task.session->unresolved_task = &task;
     }
@@ -413,6 +414,11 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
     merge_part_result(task.plan, result,
                       part != nullptr ? part->operation_indexes : std::span<const std::uint32_t>(),
                       task.reply);
+    if (task.plan.reserves_results && task.call_count > 1) [[unlikely]] {
+      reserve_part_results(*context_.result_budget, *part, 1, task.reply, task.reservation);
+    } else {
+      task.reservation.reset();
+    }
   }
   if (--task.call_count == 0 && !repeat_refused_part(task) && !retry_task(task)) {
     finish_task(task);

@@ -26,7 +26,7 @@ class SessionScheduler final : private WriteListener {
   // fixed_shard, if set, is the shard of every key.
   void submit_request(SessionId session, RequestNumber number, Request request,
                       std::optional<ShardId> fixed_shard, ReplyCallback callback, Delivery delivery,
-                      std::uint64_t settings_version_bound = 0, bool is_from_reader = false);
+                      const PlanOptions& options = {});
   void submit_flush(SessionId session, RequestNumber number, ReplyCallback callback,
                     Delivery delivery);
   void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,
@@ -61,6 +61,8 @@ class SessionScheduler final : private WriteListener {
     Position dependency;     // As sent to the session's dependency_shard.
     std::uint32_t call_count = 0;  // Calls in flight. With none, timer is scheduled.
     bool is_admitted = false;
+    bool is_indeterminate = false;  // R12: the caller has that answer, and a call is unresolved.
+    std::optional<Reservation> reservation;  // Of the results in reply, until the last part's.
     AttemptHistory attempts;
     // B2: the parts of a causal read that are repeated one at a time, after all have answered.
     std::vector<const RequestPart*> refused_parts;

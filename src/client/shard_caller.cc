@@ -123,8 +123,21 @@ Status ShardCaller::admit_request(ShardId shard, Instant submission_time, Instan
   return {};
 }
 
+// R12. The attempt would carry a new fence_bound, and so pass a fence that follows the report.
+bool ShardCaller::is_abandoned_write(const Call& call) {
+  return is_numbered(call.request.kind) && call.options.is_task_indeterminate != nullptr &&
+         *call.options.is_task_indeterminate;
+}
+
 // Precondition: call is in no list.
 void ShardCaller::dispatch_call(Call& call) {
+  if (is_abandoned_write(call)) [[unlikely]] {
+    COVER_BRANCH("R12_abandoned_write_withheld");
+    call.state = CallState::Backoff;
+    call.deadline = context_.get_time();
+    context_.timers.schedule_now(call.timer);
+    return;
+  }
   const ShardRoute& route = router_.get_route(call.request.shard);
   ShardCalls& shard = shards_[to_integer(call.request.shard)];
   schedule_timer(call, call.deadline);
@@ -154,6 +167,8 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
   request.epoch = context_.epoch;
   request.timeout_ms = get_server_timeout_ms(context_.get_time(), call.deadline);
   if (is_numbered(request.kind)) {
+    CHECK_INVARIANT(!is_abandoned_write(call),
+                    "a request of kind={} follows its task's indeterminate reply", request.kind);
     if (request.id.sequence == 0) {
       request.id = ids_.allocate_id(request.shard);
     }

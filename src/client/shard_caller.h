@@ -29,6 +29,10 @@ struct CallResult {
 
 struct CallOptions {
   bool uses_witnesses = true;
+  // R12: true once the application's request has been reported as indeterminate. From then on, a
+  // write or prepare is not sent, and ends as at its deadline. Must outlive the call's first
+  // result.
+  const bool* is_task_indeterminate = nullptr;
 };
 
 using CallCallback = std::function<void(const CallResult&)>;
@@ -104,6 +108,7 @@ class ShardCaller {
     IntrusiveList<Call> sent_calls;
   };
 
+  [[nodiscard]] static bool is_abandoned_write(const Call& call);
   void dispatch_call(Call& call);
   void hold_call(Call& call);
   void send_attempt(Call& call, const ShardRoute& route);

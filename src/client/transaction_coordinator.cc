@@ -31,12 +31,19 @@ TransactionCoordinator::TransactionCoordinator(ClientContext& context, const Sha
 
 void TransactionCoordinator::start_transaction(const TransactionAttempt& attempt,
                                                CallCallback callback) {
-  await_leaders(std::make_shared<Transaction>(Transaction{attempt, std::move(callback)}));
+  const auto transaction = std::make_shared<Transaction>(Transaction{attempt, std::move(callback)});
+  transaction->parts.resize(attempt.plan.parts.size());
+  if (attempt.plan.refusal.is_ok()) [[likely]] {
+    await_leaders(transaction);
+    return;
+  }
+  COVER_BRANCH("I4_invalid_request_reads_keys");
+  transaction->reply.status = transaction->refusal = attempt.plan.refusal;
+  read_keys(transaction);
 }
 
 // The plan and the ids need the route of each shard, and no lock should be held during an election.
 void TransactionCoordinator::await_leaders(const TransactionPointer& transaction) {
-  transaction->parts.resize(transaction->plan.parts.size());
   for (const RequestPart& part : transaction->plan.parts) {
     if (router_.get_route(part.shard).has_ready_leader()) {
       continue;
@@ -135,7 +142,7 @@ void TransactionCoordinator::defer_cancellation(Transaction& transaction) {
                transaction.start_time +
                    std::min<Duration>(transaction.history.cancellation_deferral,
                                       std::chrono::milliseconds(max_cancellation_deferral_ms)));
-  if (now >= end_time || context_.is_closed || transaction.plan.is_from_reader) {
+  if (now >= end_time || context_.is_closed || transaction.plan.options.is_from_reader) {
     return;
   }
   if (const TransactionId& id = transaction.listed_parts.front();
@@ -195,11 +202,12 @@ void TransactionCoordinator::send_part(const TransactionPointer& transaction,
       .operations = part.operations,
       .id = transaction->parts[index].id,
       .is_read_only = !plan.has_mutation,
-      .settings_version_bound = plan.settings_version_bound,
+      .settings_version_bound = plan.options.settings_version_bound,
       .collects_outcomes = transaction->prepares_key() && index == 0,
       .start_time_us = transaction->history.start_time_us,
       .leading_operation_count = transaction->parts[index].leading_operation_count};
-  const CallOptions options{.uses_witnesses = order.uses_witnesses};
+  const CallOptions options{.uses_witnesses = order.uses_witnesses,
+                            .is_task_indeterminate = &transaction->is_task_indeterminate};
   if (part.shard == transaction->dependency_shard) {
     request.dependency = transaction->dependency;
   }
@@ -335,23 +343,12 @@ void TransactionCoordinator::reserve_results(Transaction& transaction, std::size
   if (!transaction.has_vote(Vote::Awaited) && !transaction.has_vote(Vote::Unsent)) {
     return;  // The caller gets the results now.
   }
-  Reply& reply = transaction.reply;
-  std::size_t byte_count = transaction.reservation ? transaction.reservation->get_byte_count() : 0;
   const std::size_t copy_count = transaction.plan.has_idempotency_key ? 2 : 1;  // See votes.
-  for (const std::uint32_t index : transaction.plan.parts[part_index].operation_indexes) {
-    byte_count +=
-        index < reply.results.size() ? copy_count * count_result_bytes(reply.results[index]) : 0;
-  }
-  if (context_.result_budget->is_full_for(MemoryPool::Transactions, byte_count) && reply.is_ok()) {
-    reply.status = {ErrorCode::Overloaded, "the memory for results of several shards is full"};
+  if (!reserve_part_results(*context_.result_budget, transaction.plan.parts[part_index], copy_count,
+                            transaction.reply, transaction.reservation)) {
     transaction.votes = {};
-    transaction.votes.add_vote({reply.status}, {});
+    transaction.votes.add_vote({transaction.reply.status}, {});
   }
-  if (!reply.is_ok()) {
-    reply.results = std::vector<OperationResult>(reply.results.size());
-  }
-  transaction.reservation = context_.result_budget->reserve_bytes(MemoryPool::Transactions,
-                                                                  reply.is_ok() ? byte_count : 0);
 }
 
 // The decisions precede the callback, so that the caller's next request finds no stale lock.
@@ -463,11 +460,13 @@ void TransactionCoordinator::confirm_failure(const TransactionPointer& transacti
       NestedRequest{.plan = std::move(*plan), .history = transaction->history});
   confirmation->history.is_confirmation = true;
   confirmation->reply.results.resize(confirmation->plan.operation_count);
-  const auto attempt = std::make_shared<Transaction>(Transaction{
-      {confirmation->plan, confirmation->reply, confirmation->history, transaction->deadline},
-      [this, transaction, confirmation](const CallResult& /*result*/) {
-        handle_confirmation(transaction, *confirmation);
-      }});
+  const auto attempt = std::make_shared<Transaction>(
+      Transaction{{confirmation->plan, confirmation->reply, confirmation->history,
+                   transaction->deadline, transaction->is_task_indeterminate},
+                  [this, transaction, confirmation](const CallResult& /*result*/) {
+                    handle_confirmation(transaction, *confirmation);
+                  }});
+  attempt->parts.resize(confirmation->plan.parts.size());
   attempt->confirmation = confirmation;
   await_leaders(attempt);
 }
@@ -564,7 +563,8 @@ void TransactionCoordinator::store_failure(const TransactionPointer& transaction
                   .start_time_us = transaction->history.start_time_us,
                   .cancellation_deferral = transaction->history.cancellation_deferral}});
   claim->reply.results.resize(claim->plan.operation_count);
-  start_transaction({claim->plan, claim->reply, claim->history, transaction->deadline},
+  start_transaction({claim->plan, claim->reply, claim->history, transaction->deadline,
+                     transaction->is_task_indeterminate},
                     [this, transaction, claim](const CallResult& result) {
                       transaction->history.cancellation_deferral =
                           claim->history.cancellation_deferral;
@@ -598,10 +598,12 @@ void TransactionCoordinator::read_keys(const TransactionPointer& transaction,
         COVER_BRANCH("I4_outcome_found");
         read_keys(transaction, part_index,
                   key_index + add_stored_outcome(*transaction, result.reply.result) + 1);
-      } else if (result.status.is_ok() || !transaction->has_used_key) {
+      } else if (result.status.is_ok() ||
+                 (!transaction->has_used_key && transaction->refusal.is_ok())) {
         read_keys(transaction, part_index + 1);
       } else {
-        // The key that was not read may be the one that tells a repeat from a different request.
+        // The key that was not read may be the one that tells a repeat from a different request,
+        // or from an invalid one.
         transaction->reply = {.status = result.status};
         transaction->callback({});
       }

@@ -21,6 +21,7 @@ struct TransactionAttempt {
   Reply& reply;
   AttemptHistory& history;
   Instant deadline;
+  const bool& is_task_indeterminate;  // See CallOptions.
   ShardId dependency_shard{};
   Position dependency;  // Unset, unless TransactionCoordinator::can_carry_dependency holds.
 };

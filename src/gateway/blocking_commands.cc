@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 
+#include "client/client_core.h"
 #include "common/keys.h"
 #include "gateway/command_table.h"
 #include "gateway/database_prefix.h"
@@ -20,6 +21,7 @@ struct PopAttempt {
   Words keys;  // Without any, the attempt needs no pop, and gives the reply of a timeout.
   Instant deadline;
   bool has_waited = false;
+  Words* inverse_command = nullptr;  // Is set to the command that returns the popped item.
 };
 
 namespace {
@@ -31,10 +33,18 @@ struct NoItem {};
 
 // An item that is taken for a client which has left is lost. A pop that need not wait runs even if
 // its connection is not being read, since a long pipeline of such pops causes that.
+bool may_client_have_left(const ProcedureContext& context, bool has_waited) {
+  return context.is_abandoned || (has_waited && context.may_have_unseen_end());
+}
+
+RequestFailure make_absence_failure() {
+  return {{ErrorCode::Unavailable,
+           "the connection is closing, or has too many commands behind this one"}};
+}
+
 void require_present_client(const ProcedureContext& context, bool has_waited) {
-  if (context.is_abandoned || (has_waited && context.may_have_unseen_end())) {
-    throw RequestFailure{{ErrorCode::Unavailable,
-                          "the connection is closing, or has too many commands behind this one"}};
+  if (may_client_have_left(context, has_waited)) {
+    throw make_absence_failure();
   }
 }
 
@@ -101,13 +111,28 @@ void reply_without_item(const Transaction& transaction, RespWriter& writer) {
   writer.write_null_array();
 }
 
+Words make_inverse_command(std::string_view name, const std::string& key, const RespValue& item) {
+  if (!item.elements.empty()) {
+    return {"zadd", key, "nx", item.elements[1].text, item.elements[0].text};
+  }
+  return {is_keyword(name, "blpop") ? "lpush" : "rpush", key, item.text};
+}
+
 // The command without its first letter pops from one key.
 Task<> pop_item(Transaction& transaction, const Words& arguments, RespWriter& writer) {
+  const PopAttempt* attempt = transaction.context.pop_attempt;
+  Words* const inverse_command = attempt != nullptr ? attempt->inverse_command : nullptr;
+  if (inverse_command != nullptr) {
+    inverse_command->clear();
+  }
   for (const std::string& key : get_tried_keys(transaction, arguments, arguments.size() - 2)) {
     Words words{arguments[0].substr(1), key};
     const std::optional<RespValue> item =
         co_await pop_from_key(transaction, std::move(words), /*is_move=*/false);
     if (item) {
+      if (inverse_command != nullptr) {
+        *inverse_command = make_inverse_command(arguments[0], key, *item);
+      }
       const bool has_score = !item->elements.empty();
       writer.write_array_header(has_score ? 3 : 2);
       writer.write_bulk(remove_database_prefix(key));
@@ -258,6 +283,35 @@ Task<std::optional<std::string>> wait_for_item(ProcedureContext& context, const 
   co_return reply;
 }
 
+Task<> run_arguments(Transaction& transaction, const Words& arguments, RespWriter& /*writer*/) {
+  co_await transaction.run_command(arguments);
+}
+
+// Repeats inverse_command until it has run. It gives up only if the gateway stops, the cluster has
+// been replaced, or the key now has another type.
+Task<> return_item(ProcedureContext& context, Words inverse_command) {
+  constexpr Duration retry_interval = std::chrono::milliseconds(100);
+  const Words keys{inverse_command[1]};
+  Plan plan(Consistency::Strong);
+  plan.procedure = std::make_shared<Procedure>(
+      Procedure{.body = run_arguments, .arguments = std::move(inverse_command)});
+  for (bool is_transient = true; is_transient;) {
+    try {
+      co_await run_attempts(context, plan, keys,
+                            context.get_time() + context.environment.script_timeout);
+      co_return;
+    } catch (const CommandError& error) {
+      is_transient = error.is_transient;
+    } catch (const RequestFailure& error) {
+      is_transient = error.status.code != ErrorCode::InvalidArgument;
+    }
+    is_transient &=
+        !context.is_shutting_down() && context.environment.client.get_cluster_status().is_ok();
+    co_await context.wait_until(context.get_time() + retry_interval);
+  }
+  throw RequestFailure{{ErrorCode::Indeterminate, "the popped item could not be returned"}};
+}
+
 }  // namespace
 
 Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) {
@@ -268,8 +322,17 @@ Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) 
                                     ? WaitQueue::ResourceKind::SortedSet
                                     : WaitQueue::ResourceKind::List,
                                 keys);
-  PopAttempt attempt{&*pop};
+  // Only the reply has the item, unless an idempotency key or the destination of a move keeps it.
+  const bool can_lose_item = !plan.has_idempotency_key && !plan.procedure->is_move;
+  context.awaits_resolutions = can_lose_item;
+  Words inverse_command;
+  PopAttempt attempt{.pop = &*pop, .inverse_command = can_lose_item ? &inverse_command : nullptr};
   std::optional<std::string> reply = co_await wait_for_item(context, plan, attempt);
+  if (reply && !inverse_command.empty() && may_client_have_left(context, attempt.has_waited)) {
+    pop.reset();
+    co_await return_item(context, std::move(inverse_command));
+    throw make_absence_failure();
+  }
   if (!reply) {
     pop.reset();  // An idempotency key stores this reply, which the later pops need not wait for.
     attempt = {};

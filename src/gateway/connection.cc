@@ -13,7 +13,6 @@
 #include "gateway/guarded_request.h"
 #include "gateway/pipeline_merge.h"
 #include "gateway/receiver_counts.h"
-#include "gateway/shard_reads.h"
 #include "gateway/stored_reply.h"
 #include "gateway/transaction.h"
 #include "gateway/unresolved_writes.h"
@@ -36,14 +35,15 @@ constexpr std::size_t max_interrupted_plan_count = 16384;
 // With more unsent, a client may be blocked in sending, and closing would stop reading it.
 constexpr std::size_t max_closing_output_bytes = 16 * kibibyte;
 constexpr Duration memory_check_interval = std::chrono::seconds(1);
+constexpr Duration resolution_check_interval = std::chrono::milliseconds(100);
 
 constexpr std::string_view interrupted_error =
     "ABORTED not executed; an earlier write of this connection failed, so writes need a new one";
 constexpr std::string_view interrupted_watch_error =
     "ABORTED not executed; an earlier write of this connection failed, so writes need a new one, "
     "and its WATCH keeps it open until EXEC or UNWATCH";
-constexpr std::string_view merge_timeout_error =
-    "TRYAGAIN unavailable: not applied, since a merged request of this connection timed out";
+constexpr std::string_view write_timeout_error =
+    "TRYAGAIN unavailable: not applied, since an earlier write of this connection timed out";
 constexpr std::string_view earlier_send_error =
     "INDETERMINATE not executed, but an earlier send may have been applied; repeat it with its "
     "idempotency key";
@@ -76,6 +76,10 @@ std::size_t Connection::handle_input(std::string_view input) {
   const Instant time = clock_.get_time();
   interruption_.advance_time(time);
   interruption_.record_input(time);
+  // A client that has left would have answered the late replies with a reset.
+  if (has_write_timed_out_ && plans_.empty() && !has_untranslated_input_) [[unlikely]] {
+    has_write_timed_out_ = !services_.streams.is_output_delivered(id_);
+  }
   const std::size_t byte_count = translate_input(input);
   has_untranslated_input_ = byte_count < input.size();
   run_plans();
@@ -310,8 +314,8 @@ void Connection::refuse_plan(Plan& plan, std::string_view error, bool is_indeter
 void Connection::look_up_idempotency_key() {
   running_count_ = 1;
   submit_guarded_request(services_.environment, state_, ++last_request_number_,
-                         plans_.front().request,
-                         /*is_plain_write=*/false, [this](const std::optional<Reply>& reply) {
+                         plans_.front().request, RequestMode::Default,
+                         [this](const std::optional<Reply>& reply) {
                            running_count_ = 0;
                            // After a failure, each further lookup could take another timeout.
                            for (std::size_t index = 0;
@@ -385,9 +389,9 @@ bool Connection::start_first_plan() {
     }
     answer_first_plan(
         [](const Plan& plan, RespWriter& writer) { writer.write_error(plan.refusal); });
-  } else if (first.has_mutation && has_merge_timed_out_) {
+  } else if (first.has_mutation && has_write_timed_out_) {
     // The client may have left long ago, and have written again on another connection.
-    refuse_plan(plans_.front(), merge_timeout_error);
+    refuse_plan(plans_.front(), write_timeout_error);
     interrupt_pipeline();
   } else if (const std::optional<ShardId> shard = std::exchange(written_shard_, {});
              const std::optional<WriteMerge> merge =
@@ -401,10 +405,6 @@ bool Connection::start_first_plan() {
              (first.has_mutation &&
               !services_.environment.waiting_pops.find_affected_keys(first.request).keys.empty())) {
     run_procedure();
-  } else if (first.is_causal() && first.spans_shards && !first.has_mutation) {
-    running_count_ = 1;
-    read_shards(services_.environment, state_, ++last_request_number_, first.request,
-                [this](const Reply& reply) { handle_reply(reply); });
   } else {
     submit_plans();
   }
@@ -418,6 +418,8 @@ DetachedTask Connection::run_procedure() {
   context.is_abandoned = is_closed_ || is_reset_ || has_input_ended_;
   context.may_have_unseen_end = [this] { return services_.streams.may_have_unseen_end(id_); };
   context.holds_awaited_memory = [this] { return poll_awaited_memory(); };
+  context.is_shutting_down = [this] { return is_shutting_down_; };
+  context.await_resolution = [this, &context] { return await_resolution(context); };
   procedure_context_ = &context;
   ByteBuffer output;
   RespWriter writer(output, plan.protocol);
@@ -491,10 +493,9 @@ DetachedTask Connection::run_merged_writes(WriteMerge merge) {
   // A request that failed at once would call run_plans from within itself.
   co_await context.wait_until(clock_.get_time());
   Reply reply = co_await writes.run_request();
-  has_merge_timed_out_ = reply.status.code == ErrorCode::Indeterminate;
-  if (has_merge_timed_out_) {
-    services_.environment.unresolved_writes.add_successors(state_, services_.last_session_id);
-    reply = co_await writes.await_resolution(services_.resolution_handlers, is_shutting_down_);
+  if (reply.status.code == ErrorCode::Indeterminate) {
+    reply = co_await await_resolution(context);
+    writes.remove_added_results(reply);
   }
   if (reply.is_ok() || reply.status.code == ErrorCode::Indeterminate) {
     handle_reply(reply);
@@ -502,6 +503,23 @@ DetachedTask Connection::run_merged_writes(WriteMerge merge) {
     unmerged_count_ = std::exchange(running_count_, 0);
     run_plans();
   }
+}
+
+Task<Reply> Connection::await_resolution(ProcedureContext& context) {
+  has_write_timed_out_ = true;
+  services_.environment.unresolved_writes.add_successors(state_, services_.last_session_id);
+  Reply reply{{ErrorCode::Indeterminate, "the outcome of its request is unknown"}};
+  services_.resolution_handlers[state_.session] = [&](const Reply& resolution) {
+    reply = resolution;
+    context.wake_up();
+  };
+  // N4: a write whose cluster has been replaced is never resolved.
+  while (client_.has_unresolved_write(state_.session) && !is_shutting_down_ &&
+         client_.get_cluster_status().is_ok()) {
+    co_await context.wait_until(clock_.get_time() + resolution_check_interval);
+  }
+  services_.resolution_handlers.erase(state_.session);
+  co_return reply;
 }
 
 // A flush conflicts with every write that precedes it. Below cluster version 4, and without a
@@ -526,25 +544,33 @@ void Connection::flush_writes() {
 }
 
 void Connection::submit_plans() {
-  running_count_ = unmerged_count_ > 0 ? 1 : select_merge(plans_);
-  Request request(Consistency::Strong);
+  const Plan& first = plans_.front();
+  const bool is_unlocked_read = first.is_causal() && first.spans_shards && !first.has_mutation;
+  const RequestMode mode = is_unlocked_read         ? RequestMode::UnlockedRead
+                           : first.is_plain_write() ? RequestMode::PlainWrite
+                                                    : RequestMode::Default;
+  running_count_ = unmerged_count_ > 0 || is_unlocked_read ? 1 : select_merge(plans_);
+  Request request(is_unlocked_read ? Consistency::Causal : Consistency::Strong);
+  if (first.request.permits_reserved_keys() && is_unlocked_read) {
+    request.permit_reserved_keys();
+  }
   for (std::size_t index = 0; index < running_count_; ++index) {
     append_operations(request, plans_[index].request);
   }
-  submit_guarded_request(
-      services_.environment, state_, ++last_request_number_, std::move(request),
-      plans_.front().is_plain_write(), [this](const std::optional<Reply>& reply) {
-        if (!reply) {
-          running_count_ = 0;
-          run_plans();
-        } else if (is_rejected(*reply) && running_count_ > 1) {
-          unmerged_count_ = std::exchange(running_count_, 0);
-          run_plans();
-        } else {
-          services_.environment.unresolved_writes.add_write(state_, plans_.front().request);
-          finish_request(*reply);
-        }
-      });
+  submit_guarded_request(services_.environment, state_, ++last_request_number_, std::move(request),
+                         mode, [this](const std::optional<Reply>& reply) {
+                           if (!reply) {
+                             running_count_ = 0;
+                             run_plans();
+                           } else if (is_rejected(*reply) && running_count_ > 1) {
+                             unmerged_count_ = std::exchange(running_count_, 0);
+                             run_plans();
+                           } else {
+                             services_.environment.unresolved_writes.add_write(
+                                 state_, plans_.front().request);
+                             finish_request(*reply);
+                           }
+                         });
 }
 
 void Connection::finish_request(const Reply& reply) {

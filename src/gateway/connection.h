@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,7 +40,8 @@ struct ConnectionServices {
   // The part of MemoryPool::WaitingRequests that connections with a blocking pop hold.
   std::size_t blocked_bytes = 0;
   bool merges_writes = false;
-  ResolutionHandlers resolution_handlers;
+  // By session, for ClientOptions::on_resolved.
+  std::map<SessionId, std::function<void(const Reply&)>> resolution_handlers;
 };
 
 // One Redis client connection and its session. Plans run and are answered in order.
@@ -100,6 +103,9 @@ class Connection {
   // Replaces the first plan with its legacy_plan.
   void run_legacy_plan();
   DetachedTask run_merged_writes(WriteMerge merge);
+  // Returns the outcome of the session's write, which has timed out. That is Indeterminate only if
+  // it is unknowable, or at the gateway's shutdown.
+  Task<Reply> await_resolution(ProcedureContext& context);
   void abandon_procedure();
   void handle_reply(const Reply& reply, bool has_write_failed = false);
   // Calls write_reply(plan, writer) for the first plan, unless the connection is closed, and
@@ -126,7 +132,8 @@ class Connection {
   // For --merge-writes: that of the last request, if it applied a write and plans_ waited for it.
   std::optional<ShardId> written_shard_;
 
-  bool has_merge_timed_out_ = false;
+  // From await_resolution until the client is known to have stayed, writes are refused.
+  bool has_write_timed_out_ = false;
   bool is_closing_ = false;  // No further input is translated.
   bool is_shutting_down_ = false;
   bool has_input_ended_ = false;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "client/client_core.h"
+#include "gateway/procedure.h"
 #include "gateway/strong_only_guard.h"
 #include "gateway/unresolved_writes.h"
 
@@ -43,11 +44,10 @@ inline void remove_guard_results(Reply& reply, std::size_t guard_size) {
   }
 }
 
-// Submits request, which fails if is_plain_write and it can change a strong-only field. callback
-// gets nothing instead of a reply if request must be submitted again: those fields have changed, or
-// it has waited for an indeterminate write.
+// callback gets nothing instead of a reply if request must be submitted again: those fields have
+// changed, or it has waited for an indeterminate write.
 void submit_guarded_request(const Environment& environment, const ConnectionState& state,
-                            RequestNumber number, Request request, bool is_plain_write,
+                            RequestNumber number, Request request, RequestMode mode,
                             auto callback) {
   ClientCore& client = environment.client;
   if (const auto session = environment.unresolved_writes.find_conflict(state, request)) {
@@ -56,8 +56,14 @@ void submit_guarded_request(const Environment& environment, const ConnectionStat
     });
     return;
   }
+  const bool is_plain_write = mode == RequestMode::PlainWrite;
   const StrongOnlyFields& fields = client.get_strong_only_fields();
   const bool permits_reserved_keys = request.permits_reserved_keys();
+  // A Redis client cannot be told of a lost write, so a causal command takes the strong path too.
+  if (request.get_consistency() == Consistency::Causal && mode != RequestMode::UnlockedRead) {
+    const Request causal_request = std::exchange(request, Request(Consistency::Strong));
+    append_operations(request, causal_request);
+  }
   const std::size_t guard_size =
       is_plain_write ? insert_strong_only_guard(request, fields.patterns) : 0;
   if (permits_reserved_keys) {
@@ -75,7 +81,8 @@ void submit_guarded_request(const Environment& environment, const ConnectionStat
           callback(std::move(reply));
         }
       },
-      /*is_from_reader=*/state.is_read_only);
+      /*is_from_reader=*/state.is_read_only,
+      /*is_unlocked_read=*/mode == RequestMode::UnlockedRead);
 }
 
 }  // namespace tandemkv::gateway

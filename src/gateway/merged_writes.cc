@@ -5,9 +5,9 @@
 #include <set>
 #include <utility>
 
-#include "client/client_core.h"
 #include "client/idempotency.h"
 #include "common/keys.h"
+#include "gateway/guarded_request.h"
 #include "gateway/waiting_pops.h"
 #include "wire/codec.h"
 #include "wire/idempotency_record.h"
@@ -23,7 +23,6 @@ constexpr std::size_t max_merged_write_count = 256;
 constexpr std::size_t max_write_operation_count = max_operation_count / 2;
 constexpr std::size_t max_merged_write_bytes = 256 * kibibyte;
 constexpr std::size_t claim_operation_count = 3;
-constexpr Duration resolution_check_interval = std::chrono::milliseconds(100);
 
 // Whether equal versions give operation the result of its preview. The merged request permits
 // reserved keys, so no command may name one.
@@ -39,14 +38,19 @@ bool is_previewable(const Operation& operation) {
 }
 
 bool is_mergeable(const Plan& plan, const WaitingPops& waiting_pops) {
-  const std::vector<IdempotencyKey>& keys = plan.request.get_idempotency_keys();
-  return plan.action == Plan::Action::SubmitRequest && plan.has_mutation && !plan.legacy_plan &&
-         plan.publications.empty() && waiting_pops.find_affected_keys(plan.request).keys.empty() &&
-         (keys.empty() || (keys.size() == 1 && validate_idempotency_keys(keys).is_ok() &&
-                           std::ranges::all_of(plan.request.get_operations(), is_previewable)));
+  return !plan.legacy_plan && waiting_pops.find_affected_keys(plan.request).keys.empty() &&
+         can_run_merged(plan);
 }
 
 }  // namespace
+
+bool can_run_merged(const Plan& plan) {
+  const std::vector<IdempotencyKey>& keys = plan.request.get_idempotency_keys();
+  return plan.action == Plan::Action::SubmitRequest && plan.has_mutation &&
+         plan.publications.empty() &&
+         (keys.empty() || (keys.size() == 1 && validate_idempotency_keys(keys).is_ok() &&
+                           std::ranges::all_of(plan.request.get_operations(), is_previewable)));
+}
 
 std::optional<WriteMerge> select_write_merge(const std::deque<Plan>& plans, ShardId written_shard,
                                              const WaitingPops& waiting_pops) {
@@ -88,7 +92,7 @@ Task<Reply> MergedWrites::run_request() {
     operation_count_ += plan->operation_count;
   }
   const bool has_keys = merge_.writes.front()->has_idempotency_key;
-  Request request;
+  Request request = merge_.conditions;
   // Under contention, retries of so large a transaction would starve, unlike single writes.
   request.set_conflict_retry(false).set_decider(merge_.decider_key);
   try {
@@ -119,13 +123,7 @@ Task<> MergedWrites::add_previewed_claims(const Request& writes, Request& reques
     records.push_back(make_idempotency_record_key(plan->request.get_idempotency_keys()[0].key));
   }
   Request preview;
-  preview.permit_reserved_keys();
-  std::set<ShardId> shards;
-  for (const std::string_view key : keys) {
-    if (shards.insert(context_.environment.get_key_shard(key)).second) {
-      preview.add_operation({Preview, key});
-    }
-  }
+  preview.permit_reserved_keys().add_operation({Preview, *keys.begin()});
   for (const std::string_view key : keys) {
     preview.add_operation({GetVersion, key});
   }
@@ -141,10 +139,11 @@ Task<> MergedWrites::add_previewed_claims(const Request& writes, Request& reques
   }
   if (!reply.is_ok()) {
     // A stored outcome can be Indeterminate, but the preview has no effect.
-    throw RequestFailure{{ErrorCode::Conflict, reply.status.message}};
+    throw RequestFailure{{is_transient(reply) ? reply.status.code : ErrorCode::InvalidArgument,
+                          reply.status.message}};
   }
   request.permit_reserved_keys();
-  auto version = reply.results.begin() + std::ssize(shards);
+  auto version = reply.results.begin() + 1;
   for (const std::string_view key : keys) {
     request.add_operation({RequireVersion, key, {}, (version++)->value.value()});
   }
@@ -154,7 +153,7 @@ Task<> MergedWrites::add_previewed_claims(const Request& writes, Request& reques
     const std::string result = encode_results(results.first(plan->operation_count));
     results = results.subspan(plan->operation_count);
     if (request.get_encoded_operations().size() + result.size() > max_merged_write_bytes) {
-      throw RequestFailure{{ErrorCode::Overloaded, "the results are too large to be merged"}};
+      throw RequestFailure{{ErrorCode::InvalidArgument, "the results are too large to be merged"}};
     }
     request.require_absent(*record, outcome_field)
         .set_field(
@@ -163,25 +162,6 @@ Task<> MergedWrites::add_previewed_claims(const Request& writes, Request& reques
         .set_expiry(*record, plan->request.get_idempotency_keys()[0].time_to_live);
     ++record;
   }
-}
-
-Task<Reply> MergedWrites::await_resolution(ResolutionHandlers& handlers,
-                                           const bool& is_shutting_down) {
-  const ClientCore& client = context_.environment.client;
-  const SessionId session = context_.state.session;
-  Reply reply{{ErrorCode::Indeterminate, "it shared a request whose outcome is unknown"}};
-  handlers[session] = [&](const Reply& resolution) {
-    reply = resolution;
-    context_.wake_up();
-  };
-  // N4: a write whose cluster has been replaced is never resolved.
-  while (client.has_unresolved_write(session) && !is_shutting_down &&
-         client.get_cluster_status().is_ok()) {
-    co_await context_.wait_until(context_.get_time() + resolution_check_interval);
-  }
-  handlers.erase(session);
-  remove_added_results(reply);
-  co_return reply;
 }
 
 void MergedWrites::remove_added_results(Reply& reply) const {

@@ -8,8 +8,6 @@
 
 #include <cstddef>
 #include <deque>
-#include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -24,15 +22,16 @@ struct WriteMerge {
   std::vector<const Plan*> writes;
   std::size_t plan_count = 0;  // Includes those between the writes that only reply, such as MULTI.
   std::string decider_key;
+  Request conditions;  // If one is false, the writes have no effect, and use no idempotency key.
 };
+
+// Whether MergedWrites can run plan.
+bool can_run_merged(const Plan& plan);
 
 // written_shard has just applied the write before plans. Only the decider's answer can leave the
 // outcome unknown, so it is that shard: an outage that began earlier then withholds no reply.
 std::optional<WriteMerge> select_write_merge(const std::deque<Plan>& plans, ShardId written_shard,
                                              const WaitingPops& waiting_pops);
-
-// By session, for ClientOptions::on_resolved.
-using ResolutionHandlers = std::map<SessionId, std::function<void(const Reply&)>>;
 
 // Runs the writes of a merge as one request.
 class MergedWrites {
@@ -41,15 +40,14 @@ class MergedWrites {
       : context_(context), merge_(std::move(merge)) {}
 
   // A success has the results of the plans' operations. Any error but Indeterminate has no effect.
+  // After InvalidArgument, only a plan's own request can tell its outcome.
   Task<Reply> run_request();
-  // The same, after Indeterminate. It returns that again only if the outcome is unknowable, or once
-  // is_shutting_down is true.
-  Task<Reply> await_resolution(ResolutionHandlers& handlers, const bool& is_shutting_down);
+  // Turns the reply of the request into the one that run_request returns.
+  void remove_added_results(Reply& reply) const;
 
  private:
   // Adds the claims of the idempotency keys, and conditions under which their outcomes are right.
   Task<> add_previewed_claims(const Request& writes, Request& request);
-  void remove_added_results(Reply& reply) const;
 
   ProcedureContext& context_;
   const WriteMerge merge_;

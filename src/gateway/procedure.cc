@@ -1,11 +1,8 @@
 #include "gateway/procedure.h"
 
-#include <algorithm>
-
 #include "client/client_core.h"
 #include "common/keys.h"
 #include "gateway/guarded_request.h"
-#include "gateway/shard_reads.h"
 
 namespace tandemkv::gateway {
 namespace {
@@ -39,34 +36,32 @@ void ProcedureTimers::resume_due_procedures(Instant time) {
   }
 }
 
-Task<Reply> ProcedureContext::execute_request(Request request, bool is_plain_write) {
+Task<Reply> ProcedureContext::run_request(Request request, RequestMode mode) {
   std::optional<Reply> reply;
   while (!reply) {
     Future<std::optional<Reply>> future;
     submit_guarded_request(
-        environment, state, ++last_request_number_, request, is_plain_write,
+        environment, state, ++last_request_number_, request, mode,
         [&](std::optional<Reply> result) { future.set_value(std::move(result)); });
     reply = co_await future;
   }
   environment.unresolved_writes.add_write(state, request);
+  if (awaits_resolutions && environment.client.has_unresolved_write(state.session)) {
+    reply = co_await await_resolution();
+    if (is_rejected(*reply)) {
+      reply->status = {ErrorCode::Unavailable, "the write timed out, and was not applied"};
+    }
+  }
   co_return check_execution(std::move(*reply));
 }
 
+Task<Reply> ProcedureContext::execute_request(Request request, bool is_plain_write) {
+  return run_request(std::move(request),
+                     is_plain_write ? RequestMode::PlainWrite : RequestMode::Default);
+}
+
 Task<Reply> ProcedureContext::read_without_locks(Request request) {
-  const std::vector<Operation> operations = request.get_operations();
-  const auto get_shard = [&](const Operation& operation) {
-    return environment.get_key_shard(operation.key);
-  };
-  if (std::all_of(operations.begin(), operations.end(), [&](const Operation& operation) {
-        return operation.key == operations[0].key ||
-               get_shard(operation) == get_shard(operations[0]);
-      })) {
-    co_return co_await execute_request(std::move(request));
-  }
-  Future<Reply> future;
-  read_shards(environment, state, ++last_request_number_, request,
-              [&](Reply reply) { future.set_value(std::move(reply)); });
-  co_return check_execution(co_await future);
+  return run_request(std::move(request), RequestMode::UnlockedRead);
 }
 
 Task<Reply> ProcedureContext::require_success(Request request) {

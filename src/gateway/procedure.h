@@ -31,6 +31,12 @@ struct RequestFailure {
 // Throws CommandError unless text is an integer.
 std::int64_t require_integer(std::string_view text);
 
+enum class RequestMode : std::uint8_t {
+  Default,
+  PlainWrite,    // It fails if it can change a strong-only field.
+  UnlockedRead,  // See ClientCore::submit_bounded_request.
+};
+
 class ProcedureContext;
 
 // Resumes the procedures that wait.
@@ -85,12 +91,18 @@ class ProcedureContext {
   Words affected_keys;                      // That it has written, and that have a blocked pop.
   bool is_abandoned = false;  // The connection is closing, so nothing may wait indefinitely.
   std::function<bool()> may_have_unseen_end;  // See TcpStreams.
+  std::function<bool()> is_shutting_down;
+  // See Connection::await_resolution.
+  std::function<Task<Reply>()> await_resolution;
+  bool awaits_resolutions = false;  // A write that times out returns only after await_resolution.
   // Whether the commands behind this one hold memory for which input waits, and did so at the
   // connection's last check. It checks at most once per second, and returns false in between.
   std::function<bool()> holds_awaited_memory;
 
  private:
   friend class ProcedureTimers;
+
+  Task<Reply> run_request(Request request, RequestMode mode);
 
   RequestNumber& last_request_number_;
   std::optional<ProcedureTimers::Waiters::iterator> timer_;

@@ -46,6 +46,10 @@ Task<> run_eval(Transaction& transaction, const Words& arguments, RespWriter& wr
   message[1] = writer.is_resp3() ? "3" : "2";
   const std::string reply = co_await environment.script_pool.run_script(
       transaction, std::move(message), is_read_only, database);
+  // A client cannot tell a returned error from a raised one, so neither has an effect.
+  if (reply.starts_with('-')) {
+    throw CommandError{parse_resp_value(reply).text};
+  }
   writer.write_encoded(reply);
 }
 

@@ -6,7 +6,7 @@
 namespace tandemkv::gateway {
 namespace {
 
-// Between the sessions of connections and those of read_shards.
+// Above the sessions of connections.
 constexpr std::uint64_t directory_session = std::uint64_t{1} << 60;
 // A crashed gateway's subscribers count for up to three of these.
 constexpr std::chrono::seconds renewal_interval(2);

@@ -239,24 +239,20 @@ Task<Reply> Transaction::preview_request(const Request& request, Deadlines& dead
   }
   const std::uint32_t shard_count = context.environment.get_data_shard_count();
   std::map<std::string_view, Access*> accesses;
-  std::map<ShardId, std::string_view> shards;  // With one of their keys.
+  std::set<ShardId> shards;
   for (const Operation& operation : operations) {
     Access*& access = accesses[operation.key];
     if (access == nullptr) {
       access = &accesses_[std::string(operation.key)];
-      shards[context.environment.get_key_shard(operation.key)] = operation.key;
+      shards.insert(context.environment.get_key_shard(operation.key));
     }
     access->may_set_time_to_live |= operation.kind == ExpireAfter;
   }
   // A failure has no results, so unknown versions are then read alone, and the request runs again.
   for (bool reads_only_versions = false;;) {
     Request preview;
-    preview.permit_reserved_keys();
-    std::vector<std::string_view> keys;  // Of the operations before the writes.
-    for (const auto& [shard, key] : shards) {
-      keys.push_back(key);
-      preview.add_operation({Preview, key});
-    }
+    std::vector<std::string_view> keys{operations[0].key};  // Of the operations before the writes.
+    preview.permit_reserved_keys().add_operation({Preview, keys[0]});
     bool has_unknown_version = false;
     for (const auto& [key, access] : accesses) {
       keys.push_back(key);
@@ -282,7 +278,7 @@ Task<Reply> Transaction::preview_request(const Request& request, Deadlines& dead
     const Reservation reservation = reserve_request(context, preview);
     reply = co_await context.read_without_locks(std::move(preview));
     if (reply.is_ok()) {
-      for (std::size_t index = shards.size(); index < keys.size(); ++index) {
+      for (std::size_t index = 1; index < keys.size(); ++index) {
         if (const std::optional<std::string>& version = reply.results[index].value) {
           require_version(std::string(keys[index]), *version);
         }
@@ -400,21 +396,20 @@ Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
       request.add_operation({GetVersion, key, {}, {}, lease.get_id()});
     }
   }
-  request.add_operations(claim);
+  Request writes;
   for (const auto& [key, access] : accesses_) {
-    request.add_operations(access.writes);
+    writes.add_operations(access.writes);
   }
+  WaitingPops& pops = context.environment.waiting_pops;
+  WaitingPops::AffectedKeys affected = pops.find_affected_keys(writes);
+  std::size_t guard_end_index = 0;
+  if (affected.may_remove_items && context.pop_attempt == nullptr) {
+    guard_end_index =
+        request.add_operations(pops.make_item_guard(affected.keys)).get_operations().size();
+  }
+  request.add_operations(claim).add_operations(std::exchange(writes, Request()));
   reservation_.set_byte_count(0);
   const Reservation reservation = reserve_request(context, request, reply_bytes);
-  // The attempt does not wait for blocked pops here, since its lease would make them wait for it.
-  WaitingPops& pops = context.environment.waiting_pops;
-  WaitingPops::AffectedKeys affected = pops.find_affected_keys(request);
-  if (affected.may_remove_items && context.pop_attempt == nullptr) {
-    Words unserved_keys = co_await pops.find_unserved_keys(context, affected.keys);
-    if (!unserved_keys.empty()) {
-      throw UnservedPops{std::move(unserved_keys)};
-    }
-  }
   // The next transaction's sample must exceed the times that this one has read.
   while (time_sample_ && context.get_time() < last_time_read_ + ClusterTime::resolution) {
     co_await context.wait_until(last_time_read_ + ClusterTime::resolution);
@@ -426,6 +421,10 @@ Task<bool> Transaction::commit_writes(Request claim, const RecordLease& lease,
   }
   if (!reply.is_ok() && reply.failed_operation_index < read_keys.size()) {
     throw_conflict(read_keys[reply.failed_operation_index]);
+  }
+  // The attempt does not wait for blocked pops here, since its lease would make them wait for it.
+  if (!reply.is_ok() && reply.failed_operation_index < guard_end_index) {
+    throw UnservedPops{std::move(affected.keys)};
   }
   context.affected_keys = std::move(affected.keys);
   co_return reply.is_ok();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/guarded_request.h"
+#include "gateway/merged_writes.h"
 #include "gateway/record_layout.h"
 
 namespace tandemkv::gateway {
@@ -21,6 +23,45 @@ bool is_addition(OperationKind kind) {
 // An addition takes nothing from a blocked pop, so it proceeds after this time instead of failing.
 Instant get_ordering_deadline(const ProcedureContext& context) {
   return context.get_time() + context.environment.request_timeout / 4;
+}
+
+RequestFailure make_unserved_failure() {
+  return {{ErrorCode::Overloaded,
+           "the blocked pops of the command's keys were not served within --timeout-ms"}};
+}
+
+// Executes the request of plan behind guard. Returns nothing, and has no effect, if it must be
+// repeated.
+Task<std::optional<Reply>> execute_guarded(ProcedureContext& context, const Plan& plan,
+                                           Request guard) {
+  const std::size_t guard_size = guard.get_operations().size();
+  if (guard_size > 0 && plan.has_idempotency_key && can_run_merged(plan)) {
+    // In the request itself, the guard would change the fingerprint and store its failure (I1).
+    WriteMerge merge{.writes = {&plan}, .conditions = std::move(guard)};
+    MergedWrites writes(context, std::move(merge));
+    Reply reply = co_await writes.run_request();
+    const ErrorCode code = reply.status.code;
+    if (code == ErrorCode::ConditionFailed || code == ErrorCode::Conflict) {
+      co_return std::nullopt;
+    }
+    if (code == ErrorCode::Ok) {
+      co_return reply;
+    }
+    if (code != ErrorCode::InvalidArgument) {
+      throw RequestFailure{reply.status};
+    }
+  } else if (!plan.has_idempotency_key &&
+             guard_size + plan.operation_count <= max_operation_count) {
+    guard.add_operations(plan.request);
+    Reply reply = co_await context.execute_request(std::move(guard), plan.is_plain_write());
+    if (reply.status.code == ErrorCode::ConditionFailed &&
+        reply.failed_operation_index < guard_size) {
+      co_return std::nullopt;
+    }
+    remove_guard_results(reply, guard_size);
+    co_return reply;
+  }
+  co_return co_await context.execute_request(plan.request, plan.is_plain_write());
 }
 
 }  // namespace
@@ -54,29 +95,24 @@ WaitingPops::AffectedKeys WaitingPops::find_affected_keys(const Request& request
   return affected;
 }
 
-Task<Words> WaitingPops::find_unserved_keys(ProcedureContext& context, const Words& keys) const {
-  Request request;
-  request.permit_reserved_keys();
+Request WaitingPops::make_item_guard(const Words& keys) const {
+  Request guard;
   for (const std::string& key : keys) {
-    request.add_operation({OperationKind::GetType, key, content_field})
-        .add_operation({OperationKind::GetSize, key, content_field});
-  }
-  const Reply reply = co_await context.read_without_locks(std::move(request));
-  if (!reply.is_ok()) {
-    throw RequestFailure{reply.status};
-  }
-  Words unserved_keys;
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    const auto type = static_cast<FieldType>(reply.results[2 * index].get_integer().value_or(0));
-    if (reply.results[2 * index + 1].get_integer() > 0 &&
-        ((type == FieldType::List &&
-          has_blocked_pop({WaitQueue::ResourceKind::List, keys[index]})) ||
-         (type == FieldType::SortedSet &&
-          has_blocked_pop({WaitQueue::ResourceKind::SortedSet, keys[index]})))) {
-      unserved_keys.push_back(keys[index]);
+    for (const WaitQueue::ResourceKind kind : source_kinds) {
+      if (has_blocked_pop({kind, key})) {
+        const FieldType type =
+            kind == WaitQueue::ResourceKind::List ? FieldType::List : FieldType::SortedSet;
+        guard
+            .add_operation({.kind = OperationKind::RequireType,
+                            .key = key,
+                            .field = content_field,
+                            .integer = to_integer(type),
+                            .skip_count = 1})
+            .add_operation({OperationKind::RequireSizeAtMost, key, content_field});
+      }
     }
   }
-  co_return unserved_keys;
+  return guard;
 }
 
 void WaitingPops::request_read(Sources::iterator source, Ticket ticket) {
@@ -109,9 +145,7 @@ Task<> WaitingPops::require_served_pops(ProcedureContext& context, const Words& 
   const bool is_served = co_await serve_blocked_pops(
       context, keys, context.get_time() + context.environment.request_timeout);
   if (!is_served) {
-    throw RequestFailure{{ErrorCode::Overloaded,
-                          "the blocked pops of the command's keys were not served within "
-                          "--timeout-ms"}};
+    throw make_unserved_failure();
   }
 }
 
@@ -268,21 +302,29 @@ bool WaitingPop::take_notification() {
 }
 
 // A removal keeps its turn from the read of the blocked pops to its own end, so that no addition of
-// this gateway lies between the two. A transaction needs no such turn, since it tests versions.
+// this gateway makes its guard fail.
 Task<Reply> run_ordered_write(ProcedureContext& context, const Plan& plan) {
   WaitingPops& pops = context.environment.waiting_pops;
   WaitingPops::AffectedKeys affected = pops.find_affected_keys(plan.request);
   WaitQueue::Waiter waiter(context, WaitQueue::ResourceKind::Record, affected.keys,
                            {.is_shared = !affected.may_remove_items});
+  std::optional<Reply> reply;
   if (affected.may_remove_items) {
     co_await waiter.require_turn(context.deadline);
-    co_await pops.require_served_pops(context, affected.keys);
+    const Instant deadline = context.get_time() + context.environment.request_timeout;
+    while (!reply) {
+      if (context.get_time() >= deadline) {
+        throw make_unserved_failure();
+      }
+      co_await pops.require_served_pops(context, affected.keys);
+      reply = co_await execute_guarded(context, plan, pops.make_item_guard(affected.keys));
+    }
   } else {
     co_await waiter.wait_for_turn(get_ordering_deadline(context));
+    reply = co_await context.execute_request(plan.request, plan.is_plain_write());
   }
-  Reply reply = co_await context.execute_request(plan.request, plan.is_plain_write());
   context.affected_keys = std::move(affected.keys);
-  co_return reply;
+  co_return std::move(*reply);
 }
 
 Task<> finish_ordered_write(ProcedureContext& context) {

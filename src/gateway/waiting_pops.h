@@ -29,8 +29,9 @@ class WaitingPops {
   explicit WaitingPops(WaitQueue& queue) : queue_(queue) {}
 
   [[nodiscard]] AffectedKeys find_affected_keys(const Request& request) const;
-  // Returns those of keys that now have an item for a blocked pop.
-  Task<Words> find_unserved_keys(ProcedureContext& context, const Words& keys) const;
+  // Returns conditions that are false if one of keys has an item for a blocked pop. A removal
+  // needs them, since a write that this gateway does not order can add an item at any time.
+  [[nodiscard]] Request make_item_guard(const Words& keys) const;
   // Waits until the blocked pops of keys have taken the items that those have now, and the same for
   // the destinations of moves among them. Returns false if deadline passes first.
   Task<bool> serve_blocked_pops(ProcedureContext& context, const Words& keys, Instant deadline);

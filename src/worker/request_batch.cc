@@ -8,6 +8,7 @@
 #include "data/cells.h"
 #include "data/footprint.h"
 #include "data/lists.h"
+#include "shard/request/request_authorization.h"
 #include "shard/request/request_validation.h"
 
 namespace tandemkv {
@@ -50,16 +51,13 @@ bool RequestBatch::add_request(ConnectionId connection, Rights rights,
   // A later release may have added fields.
   item.encoded_request.remove_suffix(decoder.get_remainder().size());
   bytes_.set_size(bytes_.get_size() + (is_copied ? encoded_request.size() : 0));
-  item.status =
-      request.shard != config_.get_metadata_shard() || rights.is_operator || rights.is_peer
-          ? validate_request(request, config_, environment_.shards, item.operations,
-                             replicas_.count_known_shard_ids())
-          : make_error(ErrorCode::Unauthorized, "the metadata shard needs operator credentials");
-  if (!rights.is_client && item.status.is_ok() &&
-      (request.kind == RequestKind::DeferCancellation ||
-       (has_operations(request.kind) &&
-        (has_mutation(item.operations) || names_key_prefix(item.operations))))) {
-    item.status = {ErrorCode::Unauthorized, "reader credentials do not permit a write"};
+  item.status = validate_request(request, config_, environment_.shards, item.operations,
+                                 replicas_.count_known_shard_ids());
+  if (!rights.is_peer && (item.status.is_ok() || request.shard == config_.get_metadata_shard())) {
+    if (Status status = authorize_request(request, item.operations, rights, config_);
+        !status.is_ok()) {
+      item.status = std::move(status);
+    }
   }
   item.is_from_reader = !rights.is_client && !rights.is_peer;
   if (!item.status.is_ok()) [[unlikely]] {

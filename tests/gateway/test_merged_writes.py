@@ -153,7 +153,8 @@ def test_writes_before_an_unavailable_shard_run_and_later_ones_do_not(make_clust
 
 
 @contextlib.contextmanager
-def time_out_merged_request(make_cluster, form, is_applied):
+def time_out_merged_request(make_cluster, form, is_applied,
+                            later_commands=("GET counter", "INCR behind", "INCR behind")):
     """Stops the node during the request of three increments, until the block calls resume_node."""
     cluster = make_cluster("--nodes", "1", "--shards", "1")
 
@@ -176,7 +177,7 @@ def time_out_merged_request(make_cluster, form, is_applied):
         trigger = b"7000001" if form != "plain" else b":LAST" if is_applied else b":last"
         (proxy.drop_replies_after if is_applied else proxy.delay_requests_from)(trigger)
         send_writes(writer, form, ["INCR counter"] * 3 + ["INCR counter:last"], "id")
-        writer.send_commands("GET counter", "INCR behind", "INCR behind")
+        writer.send_commands(*later_commands)
         assert read_write_reply(writer, form) == 1
         wait_until(lambda: proxy.delayed_requests or reader.run_command("GET counter") == b"3")
         cluster.signal_nodes(signal.SIGSTOP)
@@ -199,6 +200,14 @@ def test_replies_after_a_timeout_wait_for_the_outcome(make_cluster, form, is_app
                 for write_form in [form] * 3 + ["plain"] * 3] == expected_replies
         assert writer.reader.read() == b""
         assert reader.run_command("MGET counter counter:last behind") == expected_values
+
+
+def test_write_that_follows_the_late_replies_runs(make_cluster):
+    with time_out_merged_request(make_cluster, "plain", True, ["PING"]) as (
+            _, writer, _, resume_node):
+        resume_node()
+        assert [writer.read_reply() for _ in range(4)] == [2, 3, 7000001, "PONG"]
+        assert writer.run_command("INCR counter") == 4
 
 
 def test_shutdown_does_not_wait_for_the_outcome(make_cluster):

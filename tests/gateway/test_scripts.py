@@ -256,3 +256,11 @@ def test_script_keeps_a_key_whose_deadline_passes_while_it_runs(connection, key,
         return redis.call('PERSIST', KEYS[2]) + redis.call('PERSIST', KEYS[3])"""
     keys = [f"{key}:source", f"{key}:target"]
     assert connection.run_pipeline(["EVAL", script, 3, key, *keys], ["EXISTS", *keys]) == [1, 1]
+
+
+@pytest.mark.parametrize("error", ["redis.error_reply('WRONGTYPE sold')",
+                                   "redis.pcall('LPOP', KEYS[1])"])
+def test_script_that_returns_an_error_has_no_effect(connection, key, error):
+    script = f"redis.call('SET', KEYS[1], 1) return {error}"
+    assert connection.run_command(["EVAL", script, 1, key]).startswith("WRONGTYPE")
+    assert connection.run_command(["GET", key]) is None

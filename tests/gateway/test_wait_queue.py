@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster_fixtures import reserve_ports
+from cutting_proxy import proxy_first_node
 from gateway_process import count_requests, start_gateway
 from resp_connection import NULL_ARRAY, RespConnection
 from stock_client import wait_until
@@ -82,6 +83,79 @@ def test_concurrent_pops_overtake_no_blocked_client(gateway, connection, key, po
             stop_event.set()
         for poller in pollers:
             poller.result()
+
+
+@contextlib.contextmanager
+def start_proxied_gateway(make_cluster, timeout_ms):
+    """Yields a proxy before the only node, a gateway behind it, and another gateway's client."""
+    cluster = make_cluster("--nodes", "1", "--shards", "1")
+    with (proxy_first_node(cluster) as (proxy, proxied_cluster),
+          start_gateway(proxied_cluster, "--timeout-ms", str(timeout_ms)) as gateway,
+          start_gateway(cluster) as other, RespConnection(other.port) as remote):
+        yield proxy, gateway, remote
+
+
+def release_requests(proxy):
+    proxy.delay_requests_from(None)
+    proxy.cut_connections()
+
+
+@pytest.mark.parametrize("commands, trigger, expected_reply", [
+    (["MULTI", "LPOP jobs", "SET log marker", "EXEC"], b"marker", [None, "OK"]),
+    (["APPLY ID id LREM jobs 0 job"], b"\x03job", 0),
+    (["EVAL redis.call('SET','jobs','marker') 0"], b"marker", None)],
+    ids=["plain", "keyed", "script"])
+def test_removal_in_transit_leaves_new_item_to_blocked_client(make_cluster, commands, trigger,
+                                                              expected_reply):
+    with (start_proxied_gateway(make_cluster, 60000) as (proxy, gateway, remote),
+          block_clients(gateway, "BLPOP jobs 0") as (blocked,),
+          RespConnection(gateway.port) as remover):
+        proxy.delay_requests_from(trigger)
+        remover.send_commands(*commands)
+        wait_until(lambda: proxy.delayed_requests)
+        assert remote.run_command("RPUSH jobs job") == 1
+        release_requests(proxy)
+        assert [remover.read_reply() for _ in commands][-1] == expected_reply
+        assert blocked.read_reply() == [b"jobs", b"job"]
+
+
+@pytest.mark.parametrize("push, pop, read, has_left", [
+    ("RPUSH jobs a b", "BLPOP", "LRANGE jobs 0 -1", True),
+    ("RPUSH jobs a b", "BRPOP", "LRANGE jobs 0 -1", True),
+    ("ZADD jobs 0.1 a 2 b", "BZPOPMIN", "ZRANGE jobs 0 -1 WITHSCORES", True),
+    ("RPUSH jobs a b", "BLPOP", "LRANGE jobs 0 -1", False)])
+def test_pop_whose_commit_times_out_loses_no_item(make_cluster, push, pop, read, has_left):
+    def has_timed_out():
+        with RespConnection(gateway.port) as successor:
+            return "indeterminate write" in str(successor.run_command(read))
+
+    with (start_proxied_gateway(make_cluster, 1000) as (proxy, gateway, remote),
+          RespConnection(gateway.port) as worker):
+        wait_until(lambda: worker.run_command(read) == [])
+        assert worker.run_command(push) == 2
+        items = remote.run_command(read)
+        # Only the commit starts with a condition on the version, which is operation kind 121.
+        proxy.drop_replies_after(b"\x79\x04jobs".upper())
+        worker.send_commands(f"{pop} jobs 0")
+        wait_until(lambda: remote.run_command(read) != items)
+        wait_until(has_timed_out)
+        if has_left:
+            worker.socket.shutdown(socket.SHUT_WR)
+        release_requests(proxy)
+        if has_left:
+            assert worker.read_reply().startswith("TRYAGAIN")
+            assert remote.run_command(read) == items
+        else:
+            assert worker.read_reply() == [b"jobs", b"a"]
+            assert remote.run_command(read) == [b"b"]
+
+
+def test_causal_write_to_key_of_blocked_client_takes_strong_path(gateway, connection, key):
+    others = [f"SET {key}:{index} 1" for index in range(8)]  # A causal request has one shard.
+    with block_clients(gateway, f"BLPOP {key} 0") as (blocked,):
+        replies = connection.run_pipeline("CAUSAL MULTI", f"RPUSH {key} job", *others, "EXEC")
+        assert replies[-1] == [1] + ["OK"] * 8
+        assert blocked.read_reply() == [key.encode(), b"job"]
 
 
 def test_clients_with_different_keys_are_served_in_order(gateway, connection, key):

@@ -122,6 +122,51 @@ TEST_F(FenceScenario, RefusesIndeterminateWriteThatArrivesLater) {
   EXPECT_EQ(read_value("owner"), "absent");
 }
 
+// R12. Contention makes the key's part a leading prepare (T12), which precedes the other part.
+TEST_F(FenceScenario, IndeterminateTransactionSendsNoFurtherPrepare) {
+  options_.shard_count = 2;
+  start_writer();
+  const Request trade = Request()
+                            .increment_field(get_key(), "count", 1)
+                            .increment_field(get_key(second_shard), "count", 1);
+  const TestSession rival = open_session();
+  std::vector<PendingReply> replies;
+  for (int count = 0; count < 12; ++count) {
+    replies.push_back(submit_request(open_unrecorded_session(writer_), trade));
+    replies.push_back(
+        submit_request(open_unrecorded_session(rival), Request(trade).set_timeout(10s)));
+  }
+  for (const PendingReply& reply : replies) {
+    ASSERT_TRUE(wait_for_reply(reply).is_ok());
+  }
+  run_for(5ms);
+  const FilterId filter = filter_messages<ClientReply>(
+      FilterAction::Drop, [this](const Envelope& envelope, const ClientReply& reply) {
+        return envelope.destination == &writer_.get_host() && reply.shard == first_shard;
+      });
+  const auto prepare_count =
+      count_messages<ClientRequest>([](const Envelope&, const ClientRequest& request) {
+        return request.kind == RequestKind::Prepare && request.shard == second_shard;
+      });
+  writer_ = open_unrecorded_session(writer_);
+  submit_indeterminate_write(
+      Request(trade).set_idempotency_key(fmt::format("{{{}}}:order", get_key())));
+  ASSERT_EQ(*prepare_count, 0);
+  run_for(5ms);
+  get_network().remove_filter(filter);
+  // The cancellation is repeated on a new connection, and returns the yes vote.
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  wait_until("the write is resolved",
+             [&] { return !writer_.client->get_core().has_unresolved_write(writer_.id); });
+
+  EXPECT_EQ(*prepare_count, 0);
+  EXPECT_EQ(execute_request(open_unrecorded_session(rival),
+                            make_get(Strong, "count", second_shard).set_timeout(10s))
+                .results.at(0)
+                .value,
+            "24");
+}
+
 TEST_F(FenceScenario, AppendsNewFenceForWriteThatFollowsTheLastOne) {
   start_writer(/*use_witnesses=*/false);
   execute_fence();

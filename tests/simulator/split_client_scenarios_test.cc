@@ -319,6 +319,82 @@ TEST_F(SplitClientScenario, PreviewThatSplitDividesHasNoEffect) {
   EXPECT_EQ(read_coins(upper_key_), "absent");
 }
 
+TEST_F(SplitClientScenario, UnlockedReadAppliesOperationLimitToEachPart) {
+  start_with_session();
+  split_shard();
+  ASSERT_TRUE(execute_request(session_, make_addition(upper_key_)).is_ok());
+  Request read;
+  for (std::size_t count = 0; count < max_operation_count; ++count) {
+    read.get_field(lower_key_, "coins").get_field(upper_key_, "coins");
+  }
+  const auto prepare_count = count_requests(RequestKind::Prepare);
+  const auto reply = std::make_shared<std::optional<Reply>>();
+  session_.client->get_core().submit_bounded_request(
+      session_.client->open_unrecorded_session(), 1, read, 0,
+      [reply](Reply result) { *reply = std::move(result); }, /*is_from_reader=*/false,
+      /*is_unlocked_read=*/true);
+
+  EXPECT_EQ(wait_for_reply(reply).results.at(2 * max_operation_count - 1).value, "1");
+  EXPECT_EQ(*prepare_count, 0);
+}
+
+TEST_F(SplitClientScenario, CausalReadOfSeparatedKeysShowsNoEffectWithoutItsCause) {
+  start_with_session();
+  split_shard();
+  const TestSession reader = open_session();
+  ASSERT_TRUE(execute_request(reader, make_addition(upper_key_)).is_ok());
+  ASSERT_TRUE(execute_request(reader, make_addition(lower_key_)).is_ok());
+  run_for(100ms);
+  std::vector<std::pair<ConnectionId, std::string>> delayed_frames;
+  const FilterId filter = filter_messages<ClientRequest>(
+      FilterAction::Drop, [&](const Envelope& envelope, const ClientRequest& request) {
+        if (envelope.source != &reader.get_host() || request.shard != child_shard) {
+          return false;
+        }
+        delayed_frames.emplace_back(envelope.connection, envelope.payload);
+        return true;
+      });
+  const PendingReply read = submit_request(reader, Request(Consistency::Causal)
+                                                       .get_field(lower_key_, "coins")
+                                                       .get_field(upper_key_, "coins")
+                                                       .set_timeout(10s));
+  run_for(5ms);
+  submit_request(session_, make_addition(lower_key_).set_timeout(10s));
+  const PendingReply effect = submit_request(session_, make_addition(upper_key_).set_timeout(10s));
+  run_for(20ms);
+  get_network().remove_filter(filter);
+  for (const auto& [connection, payload] : delayed_frames) {
+    get_network().inject_frame(connection, payload);
+  }
+
+  const Reply reply = wait_for_reply(read);
+  EXPECT_GE(reply.results.at(0).get_integer(), reply.results.at(1).get_integer());
+  EXPECT_TRUE(wait_for_reply(effect).is_ok());
+}
+
+TEST_F(SplitClientScenario, RepeatGetsItsOutcomeAfterSplitOfSkippedOperation) {
+  start_with_session();
+  const TestSession session{session_.client, session_.client->open_unrecorded_session()};
+  const auto make_reward = [&](std::string_view idempotency_key) {
+    return Request()
+        .add_operation({OperationKind::RequireAbsent, lower_key_, "paid", {}, 0, 1})
+        .increment_field(upper_key_, "coins", 1)
+        .set_idempotency_key(idempotency_key);
+  };
+  const Reply first_reply = execute_request(session, make_reward("applied"));
+  ASSERT_TRUE(first_reply.is_ok());
+  split_shard();
+
+  const Reply repeat = execute_request(session, make_reward("applied"));
+  EXPECT_TRUE(repeat.is_repeat);
+  EXPECT_EQ(repeat.results, first_reply.results);
+  EXPECT_EQ(execute_request(session, make_reward("unused")).status.code,
+            ErrorCode::InvalidArgument);
+  // Without the key's record, the client cannot tell that the request was not applied.
+  filter_requests(FilterAction::Drop, RequestKind::StrongRead);
+  EXPECT_EQ(execute_request(session, make_reward("applied")).status.code, ErrorCode::Unavailable);
+}
+
 TEST_F(SplitClientScenario, FenceReachesChildrenThatClientDoesNotKnow) {
   start_with_session();
   split_shard();

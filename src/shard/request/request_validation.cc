@@ -42,6 +42,8 @@ Status validate_operations(const ClientRequest& request, const ClusterConfig& co
   if (operations.front().kind == OperationKind::ScanKeys) [[unlikely]] {
     return validate_key_scan(request, shards, operations.front());
   }
+  const bool is_read =
+      request.kind == RequestKind::CausalRead || request.kind == RequestKind::StrongRead;
   std::string_view previous_key;
   for (const Operation& operation : operations) {
     if (operation.key != previous_key && !shards.may_route_key(request.shard, operation.key)) {
@@ -51,11 +53,13 @@ Status validate_operations(const ClientRequest& request, const ClusterConfig& co
     if (operation.key.starts_with(result_record_prefix)) [[unlikely]] {
       return make_error(invalid, "key {} has a reserved prefix", quote_bytes(operation.key));
     }
+    // G3: it would exempt the mutations of a request with a log entry from every test of them.
+    if (operation.kind == OperationKind::Preview && !is_read) [[unlikely]] {
+      return make_error(invalid, "a request of kind={} cannot be a preview", request.kind);
+    }
     previous_key = operation.key;
   }
-  if ((request.kind == RequestKind::CausalRead || request.kind == RequestKind::StrongRead ||
-       request.is_read_only) &&
-      has_mutation(operations)) {
+  if ((is_read || request.is_read_only) && has_mutation(operations)) {
     return make_error(invalid, "a read request holds a mutation");
   }
   return request.kind == RequestKind::CausalWrite && request.shard != config.get_metadata_shard()
