@@ -7,6 +7,7 @@
 #include "backup/text_lines.h"
 #include "backup/tool_requests.h"
 #include "cli/archive_options.h"
+#include "cli/interruption_fence.h"
 #include "cli/transfer_support.h"
 #include "common/keys.h"
 #include "wire/key_deadline.h"
@@ -197,7 +198,9 @@ void add_export_commands(CLI::App& program) {
 
   importer.add_option("FILE", options->path, "File to read (default: the standard input)");
   importer.add_flag("--dry-run", options->is_dry_run, "Only check the file");
-  set_action(importer, [options] { return run_import(*options); });
+  set_action(importer, [options] {
+    return run_with_final_fence(options->connection, [&] { return run_import(*options); });
+  });
 }
 
 const CommandFamily export_family(add_export_commands);

@@ -7,6 +7,7 @@
 #include "backup/strong_only_fields.h"
 #include "backup/tool_requests.h"
 #include "cli/archive_options.h"
+#include "cli/interruption_fence.h"
 #include "cli/transfer_support.h"
 #include "cluster/admin/map_client.h"
 #include "common/check.h"
@@ -270,12 +271,14 @@ Status run_restore(AdminClient& admin, const ConnectionOptions& connection,
 
 void add_restore_command(CLI::App& program) {
   auto options = std::make_shared<RestoreOptions>();
-  CLI::App& restore =
-      add_admin_command(program, "restore",
-                        "Load a backup or an archive into an empty cluster, or roll some keys back",
-                        [options](AdminClient& admin, const auto& connection) {
-                          return run_restore(admin, connection, *options);
-                        });
+  CLI::App& restore = add_admin_command(
+      program, "restore",
+      "Load a backup or an archive into an empty cluster, or roll some keys back",
+      [options](AdminClient& admin, const auto& connection) {
+        const auto restore_records = [&] { return run_restore(admin, connection, *options); };
+        return options->is_dry_run ? restore_records()
+                                   : run_with_final_fence(connection, restore_records);
+      });
   restore.add_option("FILE", options->paths, "Backup file, or all of its parts")
       ->excludes(add_archive_source_options(restore, options->archive));
   restore.add_flag("--overwrite", options->can_overwrite,

@@ -20,7 +20,8 @@ def cluster():
 
 
 @contextlib.contextmanager
-def delay_request(cluster, trigger, *arguments, is_killed=True, exit_status=0):
+def delay_request(cluster, trigger, *arguments, is_killed=True, exit_status=0,
+                  signal_number=signal.SIGKILL):
     """Delivers the command's first request that contains trigger only after the body has run."""
     address = json.loads(cluster.run_client_command("status", "--json"))["nodes"][0]["address"]
     with CuttingProxy(int(address.split(":")[1])) as proxy:
@@ -37,7 +38,9 @@ def delay_request(cluster, trigger, *arguments, is_killed=True, exit_status=0):
                 proxy.delay_requests_from(None)
                 if is_killed:
                     proxy.cut_connections("rst", "open")
-                    command.kill()
+                    command.send_signal(signal_number)
+                    command.send_signal(signal.SIGCONT)
+                    assert command.wait() == -signal_number
                 yield
                 node_socket.sendall(proxy.delayed_requests[node_socket])
                 del proxy.delayed_requests[node_socket]
@@ -99,6 +102,15 @@ def test_write_does_not_undo_a_later_command(cluster, first_name, second_name):
         expected_lines = cluster.run_client_command("export")
     assert cluster.run_client_command("export") == expected_lines
     assert ("bob" in expected_lines) == (second_name != "deletion")
+
+
+@pytest.mark.parametrize("name", ["import", "restore"])
+def test_write_of_interrupted_command_does_not_undo_a_later_write(cluster, name):
+    commands = make_commands(cluster, "alice")
+    cluster.run_client_command("set", "player:1", "owner", "bob")
+    with delay_request(cluster, b"alice", *commands[name], signal_number=signal.SIGTERM):
+        cluster.run_client_command("set", "player:1", "owner", "carol")
+    assert cluster.run_client_command("get", "player:1", "owner") == "carol\n"
 
 
 @pytest.mark.parametrize("name", ["import", "rollback"])

@@ -1,0 +1,17 @@
+# A request of an interrupted `import` or `restore` undid a later write
+
+A [known limit](late-restore-request.md), shown by a model-labelled tester: `interrupted_command_overwrites_later_write.py`.
+
+**How it showed.** After Ctrl-C, a request that the network had delayed by 8 s replaced an application's strong write.
+
+**Cause.** The commands fenced (R10) only at their start.
+
+**Fix.** They also fence all shards after SIGINT, SIGTERM or SIGHUP, and after an indeterminate result. A running client repeats what a fence refuses, and the command's threads can wait anywhere, such as on a pipe.
+So the signal handler replaces the process image, which ends them all, and the new image only fences and raises the signal again.
+
+**Cost.** An interrupted command ends after a fence, or with a warning after 10 s. A second signal ends it at once.
+
+**Left.** A command that gets SIGKILL or loses its machine cannot fence, so its requests stay as any crashed client's until the next such command. A deadline in each request would only bound that time.
+A condition on each record's version would close the gap, at a second round trip per batch. It was not built.
+
+**Test.** `test_write_of_interrupted_command_does_not_undo_a_later_write` in `tests/operations/test_abandoned_requests.py`.
