@@ -11,6 +11,7 @@
 #include "gateway/command_table.h"
 #include "gateway/fence_rounds.h"
 #include "gateway/guarded_request.h"
+#include "gateway/ordered_write.h"
 #include "gateway/pipeline_merge.h"
 #include "gateway/receiver_counts.h"
 #include "gateway/stored_reply.h"

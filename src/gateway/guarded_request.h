@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "client/client_core.h"
-#include "gateway/procedure.h"
+#include "gateway/plan.h"
 #include "gateway/strong_only_guard.h"
 #include "gateway/unresolved_writes.h"
 
@@ -43,6 +43,12 @@ inline void remove_guard_results(Reply& reply, std::size_t guard_size) {
     }
   }
 }
+
+enum class RequestMode : std::uint8_t {
+  Default,
+  PlainWrite,    // It fails if it can change a strong-only field.
+  UnlockedRead,  // See ClientCore::submit_bounded_request.
+};
 
 // callback gets nothing instead of a reply if request must be submitted again: those fields have
 // changed, or it has waited for an indeterminate write.

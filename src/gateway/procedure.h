@@ -31,12 +31,7 @@ struct RequestFailure {
 // Throws CommandError unless text is an integer.
 std::int64_t require_integer(std::string_view text);
 
-enum class RequestMode : std::uint8_t {
-  Default,
-  PlainWrite,    // It fails if it can change a strong-only field.
-  UnlockedRead,  // See ClientCore::submit_bounded_request.
-};
-
+enum class RequestMode : std::uint8_t;
 class ProcedureContext;
 
 // Resumes the procedures that wait.

@@ -137,9 +137,7 @@ class WaitingPop {
   bool is_blocked_ = false;                              // On all of them.
 };
 
-// Executes the request of plan, which writes a key with a blocked pop, in order with those pops.
-Task<Reply> run_ordered_write(ProcedureContext& context, const Plan& plan);
-// Delays the reply to a write until the pops that it has unblocked are served.
-Task<> finish_ordered_write(ProcedureContext& context);
+// The failure of a removal that has waited for blocked pops for a request timeout.
+RequestFailure make_unserved_failure();
 
 }  // namespace tandemkv::gateway
