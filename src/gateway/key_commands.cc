@@ -194,9 +194,11 @@ Task<> rename_key(Transaction& transaction, const Words& arguments, RespWriter& 
   }
   if (is_moved) {
     const RespValue deadline = co_await transaction.run_command("pexpiretime", source);
+    co_await transaction.run_command("del", target);
+    // The copy has no reservation until it is a write, so no wait may lie between these two.
     Words write = co_await make_copy_command(transaction, source, type.text, target);
-    co_await transaction.run_command("del", source, target);
     co_await transaction.run_command(std::move(write));
+    co_await transaction.run_command("del", source);
     if (deadline.get_integer() > 0) {
       co_await copy_deadline(transaction, target, deadline.get_integer());
     }

@@ -163,7 +163,7 @@ Task<> run_name_range(Transaction& transaction, const Words& arguments, RespWrit
   if (kind == OperationKind::GetRange) {
     ranges.push_back(range);
   }
-  const auto results = co_await read_ranges(transaction, key, sorted_set, ranges);
+  auto results = co_await read_ranges(transaction, key, sorted_set, ranges);
   if (results[0].items.empty() || results[0].items[0].score == results[1].items[0].score) {
     if (kind == OperationKind::GetRange) {
       write_members(results[2], writer);
@@ -177,6 +177,7 @@ Task<> run_name_range(Transaction& transaction, const Words& arguments, RespWrit
     writer.write_integer(count.get_integer());
     co_return;
   }
+  results.clear();  // They have no reservation.
   const OperationResult members = co_await filter_members(transaction, key, range);
   if (kind == OperationKind::RemoveRange && !members.items.empty()) {
     Words removal{"zrem", key};

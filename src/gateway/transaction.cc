@@ -90,6 +90,7 @@ Task<std::optional<std::string>> run_attempt(ProcedureContext& context, const Pl
     }
     failure = std::current_exception();
   }
+  transaction.discard_writes();  // The failure may be the refusal of their reservation.
   // A state that never existed may have caused the failure, such as an exceeded limit.
   co_await transaction.validate_reads();
   std::rethrow_exception(failure);

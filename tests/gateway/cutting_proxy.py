@@ -27,6 +27,7 @@ class CuttingProxy:
         self.request_delay_seconds = 0  # Of each segment from a client.
         self.delay_trigger = None
         self.delayed_requests = {}  # By server socket.
+        self.is_release_requested = False
         self.requested_cut = None
         self.cut_finished = threading.Event()
         self.is_running = True
@@ -52,6 +53,10 @@ class CuttingProxy:
         """A connection's input from request_bytes on goes to delayed_requests."""
         self.delay_trigger = request_bytes
 
+    def release_requests(self):
+        """Ends the delay, and delivers delayed_requests in their order."""
+        self.is_release_requested = True
+
     def cut_connections(self, client_side="fin", server_side="fin"):
         """Each side gets "fin" or "rst", or stays "open"."""
         self.cut_finished.clear()
@@ -65,6 +70,12 @@ class CuttingProxy:
                     self.accept_connection()
                 elif key.fileobj.fileno() >= 0:
                     self.forward_segment(key.fileobj, key.data)
+            if self.is_release_requested:
+                self.is_release_requested, self.delay_trigger = False, None
+                while self.delayed_requests:
+                    server, data = self.delayed_requests.popitem()
+                    with contextlib.suppress(OSError):
+                        server.sendall(data)
             if self.requested_cut:
                 for client in list(self.server_sockets):
                     self.close_pair(client, *self.requested_cut)

@@ -7,10 +7,13 @@ import select
 import signal
 import socket
 import subprocess
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from cluster_fixtures import reserve_ports
+from cutting_proxy import proxy_first_node
 from gateway_process import start_gateway
 from resp_connection import NULL_ARRAY, RespConnection, encode_command
 from stock_client import wait_until
@@ -275,6 +278,23 @@ def test_held_data_counts_toward_the_memory_of_transactions(cluster, save_keys, 
             if holder.run_pipeline("MULTI", ["SET", "save", VALUE])[-1] != "QUEUED":
                 break
         assert "memory for" in str(connection.run_command(command))[:200]
+
+
+def test_copy_of_a_waiting_rename_counts_toward_the_memory_of_transactions(cluster):
+    address = f"127.0.0.1:{reserve_ports(1)}"
+    with (proxy_first_node(cluster) as (proxy, proxied_cluster),
+          start_gateway(proxied_cluster, "--metrics-address", address,
+                        "--timeout-ms", "60000") as gateway,
+          RespConnection(gateway.port) as connection):
+        assert connection.run_command(["SET", "upload", b"x" * MEBIBYTE]) == "OK"
+        proxy.delay_requests_from(b"\x14\x06upload")  # DeleteRecord, and the length of its key.
+        connection.send_commands("RENAME upload renamed")
+        wait_until(lambda: proxy.delayed_requests)
+        with urllib.request.urlopen(f"http://{address}/metrics") as page:
+            match = re.search(rb'memory_pool_bytes\S*pool="transactions"\S* (\S+)', page.read())
+        proxy.release_requests()
+        assert connection.read_reply() == "OK"
+        assert float(match[1]) >= MEBIBYTE
 
 
 def test_results_of_a_keyed_block_with_publish_count_toward_the_memory_of_transactions(

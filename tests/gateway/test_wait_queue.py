@@ -95,28 +95,22 @@ def start_proxied_gateway(make_cluster, timeout_ms):
         yield proxy, gateway, remote
 
 
-def release_requests(proxy):
-    proxy.delay_requests_from(None)
-    proxy.cut_connections()
-
-
-@pytest.mark.parametrize("commands, trigger, expected_reply", [
-    (["MULTI", "LPOP jobs", "SET log marker", "EXEC"], b"marker", [None, "OK"]),
-    (["APPLY ID id LREM jobs 0 job"], b"\x03job", 0),
-    (["EVAL redis.call('SET','jobs','marker') 0"], b"marker", None)],
-    ids=["plain", "keyed", "script"])
-def test_removal_in_transit_leaves_new_item_to_blocked_client(make_cluster, commands, trigger,
+@pytest.mark.parametrize("command, expected_reply", [
+    ("LREM jobs 0 token", 0), ("APPLY ID id LREM jobs 0 token", 0),
+    ("EVAL redis.call('SET','jobs',ARGV[1]) 0 token", None)], ids=["plain", "keyed", "script"])
+def test_removal_in_transit_leaves_new_item_to_blocked_client(make_cluster, command,
                                                               expected_reply):
     with (start_proxied_gateway(make_cluster, 60000) as (proxy, gateway, remote),
           block_clients(gateway, "BLPOP jobs 0") as (blocked,),
           RespConnection(gateway.port) as remover):
-        proxy.delay_requests_from(trigger)
-        remover.send_commands(*commands)
+        assert remover.run_command("SET other 1") == "OK"  # The first write learns the settings.
+        proxy.delay_requests_from(b"token")
+        remover.send_commands(command)
         wait_until(lambda: proxy.delayed_requests)
-        assert remote.run_command("RPUSH jobs job") == 1
-        release_requests(proxy)
-        assert [remover.read_reply() for _ in commands][-1] == expected_reply
-        assert blocked.read_reply() == [b"jobs", b"job"]
+        assert remote.run_command("RPUSH jobs token") == 1
+        proxy.release_requests()
+        assert remover.read_reply() == expected_reply
+        assert blocked.read_reply() == [b"jobs", b"token"]
 
 
 @pytest.mark.parametrize("push, pop, read, has_left", [
@@ -141,7 +135,7 @@ def test_pop_whose_commit_times_out_loses_no_item(make_cluster, push, pop, read,
         wait_until(has_timed_out)
         if has_left:
             worker.socket.shutdown(socket.SHUT_WR)
-        release_requests(proxy)
+        proxy.cut_connections()
         if has_left:
             assert worker.read_reply().startswith("TRYAGAIN")
             assert remote.run_command(read) == items
@@ -150,11 +144,13 @@ def test_pop_whose_commit_times_out_loses_no_item(make_cluster, push, pop, read,
             assert remote.run_command(read) == [b"b"]
 
 
-def test_causal_write_to_key_of_blocked_client_takes_strong_path(gateway, connection, key):
-    others = [f"SET {key}:{index} 1" for index in range(8)]  # A causal request has one shard.
+def test_causal_write_to_key_of_blocked_client_takes_strong_path(gateway, connection):
+    key = "causal"
+    others = [f"HSET {key}:{index} state 1" for index in range(8)]  # A causal request has one shard.
     with block_clients(gateway, f"BLPOP {key} 0") as (blocked,):
-        replies = connection.run_pipeline("CAUSAL MULTI", f"RPUSH {key} job", *others, "EXEC")
-        assert replies[-1] == [1] + ["OK"] * 8
+        replies = connection.run_pipeline("CONSISTENCY CAUSAL", "MULTI", *others,
+                                          f"RPUSH {key} job", "EXEC")
+        assert replies[-1] == [1] * 9
         assert blocked.read_reply() == [key.encode(), b"job"]
 
 

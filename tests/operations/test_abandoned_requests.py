@@ -106,6 +106,9 @@ def test_write_does_not_undo_a_later_command(cluster, first_name, second_name):
 
 @pytest.mark.parametrize("name", ["import", "restore"])
 def test_write_of_interrupted_command_does_not_undo_a_later_write(cluster, name):
+    # A client's first request has no term and is refused, so this record fills that request.
+    for field in ("save", "replay"):
+        cluster.run_client_command("set", "guild:1", field, "a" * 100000)
     commands = make_commands(cluster, "alice")
     cluster.run_client_command("set", "player:1", "owner", "bob")
     with delay_request(cluster, b"alice", *commands[name], signal_number=signal.SIGTERM):
