@@ -146,7 +146,7 @@ def test_pop_whose_commit_times_out_loses_no_item(make_cluster, push, pop, read,
 
 def test_causal_write_to_key_of_blocked_client_takes_strong_path(gateway, connection):
     key = "causal"
-    others = [f"HSET {key}:{index} state 1" for index in range(8)]  # A causal request has one shard.
+    others = [f"HSET {key}:{index} state 1" for index in range(8)]  # They span several shards.
     with block_clients(gateway, f"BLPOP {key} 0") as (blocked,):
         replies = connection.run_pipeline("CONSISTENCY CAUSAL", "MULTI", *others,
                                           f"RPUSH {key} job", "EXEC")
