@@ -46,9 +46,22 @@ AdminClient::AdminClient(ClusterConfig config, Security security)
   }
 }
 
+void AdminClient::add_address(NodeId node, const std::string& address) {
+  if (addresses_.emplace(node, address).second) {
+    const std::scoped_lock lock(shared_addresses_->mutex);
+    shared_addresses_->addresses.emplace(node, address);
+  }
+}
+
+void AdminClient::copy_shared_addresses() {
+  const std::scoped_lock lock(shared_addresses_->mutex);
+  addresses_.insert(shared_addresses_->addresses.begin(), shared_addresses_->addresses.end());
+}
+
 std::unique_ptr<AdminClient> AdminClient::open_sibling() const {
   auto sibling = std::make_unique<AdminClient>(config_, security_);
   sibling->addresses_ = addresses_;
+  sibling->shared_addresses_ = shared_addresses_;
   sibling->identity_ = identity_;
   return sibling;
 }
@@ -103,7 +116,8 @@ std::vector<Result<std::string>> AdminClient::execute_calls(const std::vector<Ad
 }
 
 std::vector<AdminCall> AdminClient::make_calls(const std::string& command,
-                                               const nlohmann::json& arguments) const {
+                                               const nlohmann::json& arguments) {
+  copy_shared_addresses();
   std::vector<AdminCall> calls;
   for (const auto& [node, address] : addresses_) {
     calls.push_back({node, command, arguments});
@@ -113,6 +127,7 @@ std::vector<AdminCall> AdminClient::make_calls(const std::string& command,
 
 AdminClient::Replies AdminClient::send_calls(const std::vector<AdminCall>& calls, Duration timeout,
                                              std::function<bool(std::string_view)> handle_reply) {
+  copy_shared_addresses();
   reply_handler_ = std::move(handle_reply);
   loop_.run_iteration(Duration::zero());  // Detects connections that closed since the last call.
   Instant deadline = loop_.get_time() + timeout;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -47,9 +48,10 @@ class AdminClient final : private TransportHandler {
   [[nodiscard]] const Security& get_security() const { return security_; }
   // The nodes of the configuration and of add_address, which keeps a known address.
   [[nodiscard]] const std::map<NodeId, std::string>& get_addresses() const { return addresses_; }
-  void add_address(NodeId node, const std::string& address) { addresses_.emplace(node, address); }
-  // Returns a client for another thread, with the addresses and the cluster that this one has
-  // found. They share their credentials, so that a reload by one applies to all.
+  void add_address(NodeId node, const std::string& address);
+  // Returns a client for another thread, with the cluster that this one has found. They share their
+  // credentials and addresses, so that a reload or add_address by one applies to the next call of
+  // all.
   [[nodiscard]] std::unique_ptr<AdminClient> open_sibling() const;
 
   // Handles what has arrived between two calls, and reloads the credentials if that is due.
@@ -90,14 +92,19 @@ class AdminClient final : private TransportHandler {
     ConnectionId connection = ConnectionId::None;
     Result<std::string>* result = nullptr;
   };
+  struct SharedAddresses {
+    std::mutex mutex;
+    std::map<NodeId, std::string> addresses;
+  };
 
   using Replies = std::vector<Result<std::string>>;
 
   // Stops waiting once handle_reply, which may be empty, returns true for a successful reply.
   Replies send_calls(const std::vector<AdminCall>& calls, Duration timeout,
                      std::function<bool(std::string_view body)> handle_reply = {});
-  [[nodiscard]] std::vector<AdminCall> make_calls(
-      const std::string& command, const nlohmann::json& arguments = nlohmann::json::object()) const;
+  std::vector<AdminCall> make_calls(const std::string& command,
+                                    const nlohmann::json& arguments = nlohmann::json::object());
+  void copy_shared_addresses();
   ConnectionId get_connection(NodeId node);
   void handle_open(ConnectionId connection) override;
   void handle_frame(ConnectionId connection, std::string_view payload) override;
@@ -106,6 +113,7 @@ class AdminClient final : private TransportHandler {
 
   ClusterConfig config_;
   std::map<NodeId, std::string> addresses_;
+  std::shared_ptr<SharedAddresses> shared_addresses_ = std::make_shared<SharedAddresses>();
   Security security_;
   EventLoop loop_;
   TcpTransport transport_;
