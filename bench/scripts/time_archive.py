@@ -217,7 +217,8 @@ def time_standby(cluster: harness.LocalCluster, command: list[object], directory
             with contextlib.suppress(InterruptedError):
                 harness.run_benchmark(command, {"": sample_and_kill})
         start_time = time.monotonic()
-        standby.run_tandemkv("standby", "promote", url, "--config", standby.get_config_path())
+        standby.run_tandemkv("standby", "promote", url, "--primary-is-down",
+                             "--config", standby.get_config_path())
         standby.run_tandemkv("set", "probe", "field", "1", "--config", standby.get_config_path())
         seconds = time.monotonic() - start_time
         audit = harness.run_benchmark([*standby.get_benchmark_command(), *command[3:],

@@ -78,7 +78,9 @@ Objects are immutable. `src/archive/format/archive_format.h` has the fields, in 
 | `bases/SHARD/INDEX-NONCE/PIECE` | The last key of each block | Store pairs in key order |
 | `bases/SHARD/INDEX-NONCE/index` | The last key of each piece. It is created last | The `TransactionsReply` |
 | `manifests/GROUP/NUMBER` | The epoch; each shard's `Cut` entry, its segment and its base; `strong_only_fields`; the generation and COUNT; the number of gaps | |
-| `renewals/GROUP/NUMBER` and `fences/GROUP/NUMBER`, `promotion` | A time; the id of [the standby](standby.md) | |
+| `renewals/GROUP/NUMBER`, `promotion` | A time; the id of [the standby](standby.md) | |
+| `fences/GROUP/NUMBER`, `fence-replies/NONCE` | A promotion's nonce; an archiver's reply | |
+| `standby-bases/GROUP/NUMBER` | The present bases of a standby, which has no manifest | |
 | `incomplete/*` | Temporary files and probes | |
 
 Numbers after the shard or part are hexadecimal with a fixed width, and GROUP is the number divided by 4,096. So the newest object takes two listings, and each later one a read.

@@ -30,6 +30,28 @@ The cursor has each source shard's index at the cut, so that an erasure's prunin
 a write that ran precedes its shard's `SetRole` entry, and a transaction that completed has all of its votes before them, so the cut resolves it as committed.
 That holds only while the fence does, so the cut must [follow the command's start](../bugs/backup/promotion-loses-writes-or-stops-both-clusters.md).
 
+## The promotion
+
+Testers found [seven ways](../bugs/backup/promotion-assumes-its-fence.md) past a fence that was only requested, or proved only for a first `--planned`. Every command now takes the same steps, and takes nothing about the primary from an earlier one.
+
+| Step | It establishes | After a failure |
+|---|---|---|
+| Prepare | A cut is complete, down to its blocks and locks. An archiver replies to a request, with the leaders' commit indexes. For `--planned`, the standby reaches those | Nothing has changed |
+| Fence | The object `promotion` exists, and a reply has the *digest* of the shards' fence ids. For `--planned`, a cut has that digest | Repeat, or unfence |
+| Choose | No applier writes. The first shard stores the cut, its kind and the digest | Likewise |
+| Finish | Every shard is Final | Likewise |
+| Confirm | A new reply has the stored digest, so the fence has lasted. Then the shards open | `--primary-is-down` finishes |
+
+A request has a nonce, which names its reply, so no clock and no numbering is trusted. The digest is of the set of ids, which a split keeps and an unfence changes.
+An `unfence` between the last reply and the opening remains possible, since that command knows no archive. The archivers fence again within seconds.
+
+| Option | Why not |
+|---|---|
+| A lease that the archivers renew | The primary would depend on the archive |
+| Only a fenced cut as the confirmation | It needs every part, and a failover must work with one. It also cannot show before the fence that an archiver reads this URL |
+| Fence first, and refuse at a timeout | The archiver may return later, and then neither cluster serves |
+| Let a repeat choose another cut | The amounts of locks cannot be undone, and concurrent commands would need to hold all shards at once |
+
 ## Options
 
 | Option | Why not |
@@ -38,7 +60,7 @@ That holds only while the fence does, so the cut must [follow the command's star
 | A final manifest, after which no other may follow | It ends the old archive just when it should record what the standby lacks, and allows no drill |
 | A cursor for each pair of a source and a target shard | One for each target suffices, since steps end at manifests |
 | Let the appliers finish the promotion | It would depend on processes that may be down. The command repeats their last step itself |
-| Reload only the hashes of a gap | It needs a deletion of all cells of a range, and leaves the standby unpromotable meanwhile. Not built: the cluster is created again |
+| Reload at once after a gap | The standby is unpromotable meanwhile, so [that is an option](../bugs/backup/standby-stops-for-good.md) |
 | Effects as base64 in the JSON arguments | Those are limited to 1 MiB, which one value can exceed. `AdminRequest` got a binary payload |
 | `archive diff` | Two exports and `diff` do it. Not built |
 

@@ -67,7 +67,13 @@ Status run_pruning(CatalogPool& pool, const ArchiveArguments& arguments) {
     return count.get_status();
   }
   fmt::print("Deleted {} objects.\n", *count);
-  return print_archive_status(pool, arguments);
+  // The archive of a standby has no cut to print.
+  ArchiveCatalog& catalog = pool.get_catalog();
+  const Result<std::uint64_t> standby_number = catalog.find_last_number(standby_base_directory);
+  const Status status = print_archive_status(pool, arguments);
+  return status.code == ErrorCode::Unavailable && standby_number.is_ok() && *standby_number != 0
+             ? Status()
+             : status;
 }
 
 Status run_renewal(CatalogPool& pool, const ArchiveArguments& /*arguments*/) {

@@ -19,8 +19,10 @@ struct StandbyArguments : TransferOptions {
   std::string url;
   BackupPart part;
   std::string metrics_address;
+  bool reloads_after_gap = false;
   bool is_planned = false;
   bool is_drill = false;
+  bool is_primary_down = false;
 };
 
 Result<ArchiveCatalog> open_followed_archive(AdminClient& admin, const std::string& url) {
@@ -36,7 +38,8 @@ Status run_applier(AdminClient& admin, const StandbyArguments& arguments) {
     return catalog.get_status();
   }
   CatalogPool pool(*catalog, arguments.job_count);
-  StandbyApplier applier(admin, pool, arguments.part, ProgressPrinter());
+  StandbyApplier applier(admin, pool, arguments.part, arguments.reloads_after_gap,
+                         ProgressPrinter());
   const std::int64_t start_time_ms = read_unix_time_ms();
   TaskGroup tasks;
   const auto start_threads = [&] {
@@ -76,19 +79,23 @@ Status run_promotion(AdminClient& admin, const StandbyArguments& arguments) {
   }
   CatalogPool pool(*catalog, arguments.job_count);
   StandbyShards standby(admin, pool);
-  const Result<StandbyCursor> cursor =
-      promote_standby(standby,
-                      arguments.is_planned ? PromotionKind::Switchover
-                      : arguments.is_drill ? PromotionKind::Drill
-                                           : PromotionKind::Failover,
-                      ProgressPrinter());
-  if (cursor.is_ok()) {
-    fmt::print("Promoted, with the records of cluster {} as of {}.\n",
-               format_name_and_id(catalog->get_identity().cluster_name,
-                                  catalog->get_identity().cluster_id),
-               describe_cursor(*cursor));
+  const PromotionKind kind = arguments.is_planned ? PromotionKind::Switchover
+                             : arguments.is_drill ? PromotionKind::Drill
+                                                  : PromotionKind::Failover;
+  const Result<PromotionResult> result =
+      promote_standby(standby, {kind, arguments.is_primary_down}, ProgressPrinter());
+  if (!result.is_ok()) {
+    return result.get_status();
   }
-  return cursor.get_status();
+  fmt::print(
+      "Promoted, with the records of cluster {} as of {}.\n",
+      format_name_and_id(catalog->get_identity().cluster_name, catalog->get_identity().cluster_id),
+      describe_cursor(result->cursor));
+  if (!result->omission.empty()) {
+    fmt::print(stderr, "warning: the promoted cluster lacks later writes, since {}\n",
+               result->omission);
+  }
+  return {};
 }
 
 // The map lacks a split for a moment after its shard has it, and that gives Conflict.
@@ -141,7 +148,8 @@ Status print_roles(AdminClient& admin) {
 
 Status change_cluster_role(AdminClient& admin, ShardRole role) {
   RoleClient client(admin);
-  const Status status = repeat_after_split([&] { return set_cluster_role(client, role); });
+  const Status status =
+      repeat_after_split([&] { return set_cluster_role(client, role).get_status(); });
   return status.is_ok() ? print_roles(admin) : status;
 }
 
@@ -154,16 +162,20 @@ void add_standby_commands(CLI::App& program) {
       standby, "follow", "Make an empty cluster follow the archive, until its promotion",
       [arguments](AdminClient& admin, const auto&) { return run_applier(admin, *arguments); });
   CLI::App& promote = add_admin_command(
-      standby, "promote", "Make the standby serve, and the archivers fence their cluster",
+      standby, "promote", "Fence the primary through its archivers, and make the standby serve",
       [arguments](AdminClient& admin, const auto&) { return run_promotion(admin, *arguments); });
   for (CLI::App* command : {&follow, &promote}) {
     command->add_option("URL", arguments->url, "file:///PATH or s3://BUCKET/PREFIX")->required();
     add_jobs_option(*command, *arguments);
   }
   add_part_option(follow, arguments->part, "Write only this share of the standby's shards");
+  follow.add_flag("--reload-after-gap", arguments->reloads_after_gap,
+                  "At a gap, replace the standby's records instead of keeping its cut");
   add_metrics_address_option(follow, arguments->metrics_address);
-  promote.add_flag("--planned", arguments->is_planned, "Wait for the fence, and so lose no write")
-      ->excludes(promote.add_flag("--drill", arguments->is_drill, "Leave the primary serving"));
+  promote.add_flag("--planned", arguments->is_planned, "Lose no write, or else fail")
+      ->excludes(promote.add_flag("--drill", arguments->is_drill, "Leave the primary serving"))
+      ->excludes(promote.add_flag("--primary-is-down", arguments->is_primary_down,
+                                  "Serve without a confirmed fence; the primary must not serve"));
   add_admin_command(standby, "status", "Print the role of the cluster, and its cut",
                     [](AdminClient& admin, const auto&) { return print_roles(admin); });
   add_admin_command(standby, "fence", "Make a primary refuse its clients",

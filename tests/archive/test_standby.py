@@ -7,58 +7,18 @@ import subprocess
 import time
 
 import pytest
-import tandemkv
 from tandemkv import Request
 
-from archive_support import Archive, run_minio, wait_for_condition
-from archive_times import parse_cut_times, parse_cuts
+from archive_support import Archive, wait_for_condition
+from archive_times import parse_cut_times
 from cluster_fixtures import run_cluster
 from fake_time import set_offset, shift_clocks
 from sample_records import export_cluster, write_all_types
+from standby_fixtures import (get_promotion_error, open_session, promote_standby, wait_for_standby,
+                              without_history)
 from trade_ledger import TradeLedger
 
-
-@pytest.fixture
-def primary(request):
-    with run_cluster("--nodes=3", "--shards=4", *getattr(request, "param", [])) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def standby():
-    with run_cluster("--nodes=3", "--shards=3") as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def archive(request, primary, tmp_path):
-    with contextlib.ExitStack() as stack:
-        location = ()
-        if getattr(request, "param", "file") == "s3":
-            location = ("s3://bucket/game", stack.enter_context(run_minio(tmp_path / "minio")))
-        yield stack.enter_context(Archive(primary, tmp_path, *location))
-
-
-@contextlib.contextmanager
-def open_session(cluster):
-    with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
-        yield client.open_session()
-
-
-def wait_for_standby(standby, cut):
-    def has_reached_cut():
-        status = standby.run_client_command("standby", "status")
-        return status.startswith("3 shards: standby, following") and \
-            parse_cuts(status)[0][1] >= int(cut.removeprefix("cut:"))
-
-    wait_for_condition(has_reached_cut)
-
-
-def promote_standby(archive, standby, *options):
-    """Returns the cut."""
-    output = archive.run_command("standby", "promote", archive.url, "--config", standby.config_path,
-                                 *options).stdout
-    return f"cut:{parse_cuts(output)[0][1]}"
+pytest_plugins = ["standby_fixtures"]
 
 
 def export_ledger(cluster):
@@ -112,14 +72,15 @@ def test_interrupted_and_concurrent_promotions_apply_each_lock_once(primary, sta
         wait_for_standby(standby, archive.wait_for_new_cut())
         archive.wait_for_new_cut()
         archiver.kill()
-    command = ["standby", "promote", archive.url, "--config", standby.config_path]
+    command = ["standby", "promote", archive.url, "--config", standby.config_path,
+               "--primary-is-down"]
     for delay_seconds in (0.03, 0.05, 0.07, 0.1, 0.15):
         process = archive.start_process(*command)
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(delay_seconds)
         process.kill()
     processes = [archive.start_process(*command) for _ in range(2)]
-    cut = promote_standby(archive, standby)
+    cut = promote_standby(archive, standby, "--primary-is-down")
     assert [process.wait(60) for process in processes] == [0, 0]
     assert export_cluster(standby) == archive.export_records(cut)
     export = archive.run_command("export", "--archive", archive.url, "--at", cut)
@@ -180,7 +141,7 @@ def test_a_switchover_takes_no_cut_of_an_earlier_fence(primary, standby, archive
         primary.run_client_command("backup", primary.directory / f"backup-{number}")
     primary.run_client_command("standby", "unfence")
     primary.run_client_command("set", "late", "field", "1")
-    switchover = start_switchover(archive, standby, "waiting for a cut after")
+    switchover = start_switchover(archive, standby, "waiting for the reply of an archiver")
     assert switchover.poll() is None and not (archive.path / "promotion").exists()
     archive.start_archiver()
     assert switchover.wait(60) == 0
@@ -206,12 +167,11 @@ def test_a_switchover_with_a_slow_clock_takes_no_cut_of_an_earlier_fence(
     primary.run_client_command("standby", "unfence")
     primary.run_client_command("set", "late", "field", "1")
     with shift_clocks(archive.environment, set_offset(tmp_path / "offset", "-1h")):
-        switchover = start_switchover(archive, standby, "waiting for a cut after")
+        switchover = start_switchover(archive, standby, "waiting for the reply of an archiver")
     for path, hidden_path in hidden_paths.items():
         hidden_path.rename(path)
     archive.start_applier(standby)
-    wait_for_condition(lambda: switchover.poll() is not None or
-                       any((archive.path / "fences").glob("*/*")))
+    wait_for_standby(standby, f"cut:{archive.list_end_cuts()[1][1]}")
     archive.start_archiver()
     assert switchover.wait(60) == 0
     assert standby.run_client_command("get", "late", "field") == "1\n"
@@ -234,8 +194,10 @@ def test_a_repeated_switchover_fails_once_the_primary_was_unfenced(
     if is_fenced_again:
         primary.run_client_command("standby", "fence")
     archive.start_archiver()
-    assert "was unfenced after " + cut in archive.get_error(
-        "standby", "promote", archive.url, "--config", standby.config_path, "--planned")
+    for options in (["--planned"], []):
+        error = get_promotion_error(archive, standby, *options)
+        assert "was unfenced after " + cut in error and "standby unfence" in error
+    assert promote_standby(archive, standby, "--primary-is-down") == cut
 
 
 def test_a_running_archiver_fences_an_unfenced_primary_again(primary, standby, archive):
@@ -294,7 +256,7 @@ def test_refuses_a_second_archive_of_its_primary(primary, standby, archive, tmp_
             assert "has followed another archive" in second.get_error(
                 "standby", command, second.url, "--config", standby.config_path)
     archive.url = f"file://{archive.path.rename(tmp_path / 'moved')}"
-    promote_standby(archive, standby)
+    promote_standby(archive, standby, "--primary-is-down")
 
 
 def test_reads_and_changes_roles_during_splits(primary, archive):
@@ -319,9 +281,7 @@ def test_stops_no_cluster_that_has_data(primary, standby, archive):
     assert primary.run_client_command("standby", "status") == "4 shards: primary\n"
 
 
-@pytest.mark.parametrize("primary", [[
-    "--set=settings.history_bytes=0", "--set=settings.checkpoint_wal_bytes=2MiB",
-    "--set=settings.retained_log_bytes=1MiB"]], indirect=True)
+@without_history
 def test_follows_through_an_erasure_and_stops_before_a_gap(primary, standby, archive):
     def set_name(name, repeat_count=1):
         with open_session(primary) as session:

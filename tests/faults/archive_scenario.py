@@ -232,7 +232,8 @@ def run_standby_failover(run: Run) -> None:
             crash_time = time.time()
             run.cluster.stop_nodes(NODE_IDS)
         start_time = time.monotonic()
-        promotion = require_success(run_program(run, "tandemkv", "standby", "promote", url, config))
+        promotion = require_success(
+            run_program(run, "tandemkv", "standby", "promote", url, "--primary-is-down", config))
         cut_time, cut_number = parse_cuts(promotion)[0]
         run.figures |= {"promotion_ms": round((time.monotonic() - start_time) * 1000),
                         "lost_ms": round((crash_time - cut_time) * 1000)}

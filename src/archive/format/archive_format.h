@@ -18,10 +18,12 @@ namespace tandemkv {
 inline constexpr std::string_view archive_identity_name = "identity";
 inline constexpr std::string_view promotion_name = "promotion";
 inline constexpr std::string_view fence_request_directory = "fences";
+inline constexpr std::string_view fence_reply_directory = "fence-replies";
 inline constexpr std::string_view manifest_directory = "manifests";
 inline constexpr std::string_view renewal_directory = "renewals";
 inline constexpr std::string_view segment_directory = "segments";
 inline constexpr std::string_view base_directory = "bases";
+inline constexpr std::string_view standby_base_directory = "standby-bases";
 // Each store key in an archive has this in place of its replica's generation.
 inline constexpr std::string_view archived_generation_prefix("\0\0\0\0\0\0", 6);
 
@@ -41,13 +43,6 @@ struct PromotionIndex {
   ClusterId standby_cluster_id = ClusterId::None;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.standby_cluster_id); }
-};
-
-// CB14: makes the archivers fence their cluster again, with its number in the FenceLabel.
-struct FenceRequestIndex {
-  std::int64_t time_ms = 0;  // For an audit.
-
-  static void visit_fields(auto& self, auto& visit) { visit(self.time_ms); }
 };
 
 // How the shards are divided among the archivers.
@@ -108,6 +103,15 @@ struct RenewalIndex {
   std::int64_t time_ms = 0;  // For an audit.
 
   static void visit_fields(auto& self, auto& visit) { visit(self.time_ms); }
+};
+
+// In the archive of a standby, which has no manifest yet. None will need an earlier base, or have a
+// cut of an earlier segment.
+struct StandbyBasesIndex {
+  std::vector<SegmentId> segments;   // One of each stream.
+  std::vector<BaseReference> bases;  // Of their chunks.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.segments, self.bases); }
 };
 
 // A copy of a log entry that closes cuts.

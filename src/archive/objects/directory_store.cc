@@ -21,23 +21,23 @@ namespace {
 
 using FilePointer = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
-// Only its owner can read an object. So until the result is destroyed, a thread of root creates
-// files as the owner of the objects in root_directory.
-auto assume_object_owner(const std::filesystem::path& root_directory) {
-  struct stat attributes {};
-  const bool is_needed = ::geteuid() == 0 &&
-                         ::stat((root_directory / "identity").c_str(), &attributes) == 0 &&
-                         attributes.st_uid != 0;
-  if (is_needed) {
+void restore_file_user() {
+  ::setfsuid(::geteuid());
+  ::setfsgid(::getegid());
+}
+
+// Only its owner can read an object. So until restore_file_user, a thread of root creates files as
+// the owner of the objects in root_directory, unless that user could not, as in root's copy.
+void assume_object_owner(const std::filesystem::path& root_directory) {
+  if (struct stat attributes{}; ::geteuid() == 0 &&
+                                ::stat((root_directory / "identity").c_str(), &attributes) == 0 &&
+                                attributes.st_uid != 0) {
     ::setfsgid(attributes.st_gid);
     ::setfsuid(attributes.st_uid);
-  }
-  return absl::Cleanup([is_needed] {
-    if (is_needed) {
-      ::setfsuid(::geteuid());
-      ::setfsgid(::getegid());
+    if (::faccessat(AT_FDCWD, root_directory.c_str(), W_OK | X_OK, AT_EACCESS) != 0) {
+      restore_file_user();
     }
-  });
+  }
 }
 
 }  // namespace
@@ -53,7 +53,8 @@ Status DirectoryStore::check_root() const {
 Result<bool> DirectoryStore::execute_creation(std::string_view name, std::string_view bytes) {
   const std::filesystem::path path = root_ / name;
   const std::filesystem::path temporary_directory = root_ / incomplete_object_directory;
-  const auto restore_user = assume_object_owner(root_);
+  assume_object_owner(root_);
+  const absl::Cleanup restore_user = restore_file_user;
   Status status = check_root();
   for (const std::filesystem::path& directory : {temporary_directory, path.parent_path()}) {
     status = status.is_ok() ? create_private_directory(directory) : status;

@@ -213,9 +213,4 @@ Status replay_logs(CatalogPool& pool, const std::vector<LogSpan>& spans,
   return {};
 }
 
-Status check_log_segments(CatalogPool& pool, const std::vector<LogSpan>& spans,
-                          const ProgressHandler& report_progress) {
-  return ReplayPlanner(pool, spans).make_plan(report_progress).get_status();
-}
-
 }  // namespace tandemkv

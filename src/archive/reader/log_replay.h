@@ -30,8 +30,4 @@ Status replay_logs(CatalogPool& pool, const std::vector<LogSpan>& spans,
                    const std::function<Status(const ReplayedEntry&)>& handle_entry,
                    const ProgressHandler& report_progress);
 
-// Fails if a segment of spans is missing. It reads only their indexes.
-Status check_log_segments(CatalogPool& pool, const std::vector<LogSpan>& spans,
-                          const ProgressHandler& report_progress);
-
 }  // namespace tandemkv

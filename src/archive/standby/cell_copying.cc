@@ -64,16 +64,20 @@ struct PendingLogs {
   std::vector<Target> targets;  // Of each span.
 };
 
-PendingLogs list_pending_logs(const StandbyShards::Selection& shards, const Manifest& manifest) {
+PendingLogs list_pending_logs(const StandbyShards::Selection& shards, const Manifest& manifest,
+                              const Manifest& skipped = {}) {
   PendingLogs logs{shards};
   std::erase_if(logs.shards, [&](const StandbyShard* shard) {
     return shard->cursor.manifest_number >= manifest.number;
   });
   for (StandbyShard* shard : logs.shards) {
+    const StandbyCursor cursor = shard->cursor.manifest_number < skipped.number
+                                     ? move_cursor(shard->cursor, skipped, shard->hashes)
+                                     : shard->cursor;
     for (const ManifestIndex::Shard& item : manifest.index.shards) {
       const HashRange hashes = item.cut.detail.hashes;
       // Splits only divide ranges, so one earlier shard has all hashes of item.
-      for (const StandbyCursor::Source& source : shard->cursor.sources) {
+      for (const StandbyCursor::Source& source : cursor.sources) {
         if (hashes.has_common_hash(shard->hashes) && source.hashes.has_range(hashes) &&
             source.index < item.cut.index) {
           logs.spans.push_back({item.shard, item.segment, source.index + 1, item.cut.index});
@@ -85,10 +89,40 @@ PendingLogs list_pending_logs(const StandbyShards::Selection& shards, const Mani
   return logs;
 }
 
+// Passes each effect of logs that belongs to the target of its span, with its ReplayedEntry.
+Status replay_effects(StandbyShards& standby, const PendingLogs& logs, const auto& handle_effect,
+                      const ProgressHandler& report_progress) {
+  const auto select_effects = [&](const ReplayedEntry& replayed) {
+    const PendingLogs::Target& target = logs.targets[replayed.span_index];
+    Status status;
+    bool is_selected = false;
+    visit_effects(replayed.entry.effects, [&](const Effect& effect, bool is_new_record) {
+      if (is_new_record) {
+        const KeyHash hash = get_key_hash(effect.key);
+        is_selected = !is_internal_record(effect.key) && target.source_hashes.has_hash(hash) &&
+                      target.shard->hashes.has_hash(hash);
+      }
+      if (is_selected && status.is_ok()) {
+        status = handle_effect(replayed, effect);
+      }
+    });
+    return status;
+  };
+  return replay_logs(standby.get_pool(), logs.spans, select_effects, report_progress);
+}
+
+// CB13: each batch then stores the cut up to which the shard may have effects.
+void raise_targets(const StandbyShards::Selection& shards, const Manifest& manifest) {
+  for (StandbyShard* shard : shards) {
+    shard->cursor.target_number = std::max(shard->cursor.target_number, manifest.number);
+  }
+}
+
 }  // namespace
 
 StandbyCursor move_cursor(StandbyCursor cursor, const Manifest& manifest, HashRange hashes) {
   cursor.manifest_number = manifest.number;
+  cursor.target_number = std::max(cursor.target_number, manifest.number);
   cursor.gap_count = manifest.index.gap_count;
   cursor.time_ms = manifest.index.get_earliest_time_ms();
   cursor.sources.clear();
@@ -134,28 +168,38 @@ Status load_cells(StandbyShards& standby, const StandbyShards::Selection& shards
   });
 }
 
+Status delete_cells(StandbyShards& standby, const StandbyShards::Selection& shards) {
+  const auto delete_shard_cells = [&](ClusterReader& reader, ShardId id, const TransactionsReply&) {
+    StandbyShard& shard = **std::ranges::find(shards, id, &StandbyShard::id);
+    const Status status = reader.read_cells(0, id, "", [&](std::string_view pairs) {
+      Status result;
+      for (Decoder decoder(pairs); result.is_ok() && !decoder.is_at_end();) {
+        StorePair pair;
+        decoder(pair);
+        const std::string key = get_record_key(pair.key);
+        result = shard.add_effect(standby.get_client(),
+                                  {key, pair.key.substr(get_record_prefix_size(pair.key)), ""});
+      }
+      return result;
+    });
+    return status.is_ok()
+               ? shard.store_cursor(standby.get_client(), {.stage = StandbyStage::Claimed,
+                                                           .archive_id = shard.cursor.archive_id})
+               : status;
+  };
+  return standby.read_states(list_shard_ids(shards), delete_shard_cells);
+}
+
 Status apply_logs(StandbyShards& standby, const StandbyShards::Selection& shards,
                   const Manifest& manifest, const ProgressHandler& report_progress) {
   const PendingLogs logs = list_pending_logs(shards, manifest);
-  const auto add_effects = [&](const ReplayedEntry& replayed) {
-    const PendingLogs::Target& target = logs.targets[replayed.span_index];
-    RoleClient& client = standby.get_client(replayed.job_index);
-    Status status;
-    bool is_selected = false;
-    visit_effects(replayed.entry.effects, [&](const Effect& effect, bool is_new_record) {
-      if (is_new_record) {
-        const KeyHash hash = get_key_hash(effect.key);
-        is_selected = !is_internal_record(effect.key) && target.source_hashes.has_hash(hash) &&
-                      target.shard->hashes.has_hash(hash);
-      }
-      if (is_selected && status.is_ok()) {
-        status = target.shard->add_effect(client, effect);
-      }
-    });
-    return status;
+  raise_targets(logs.shards, manifest);
+  const auto add_effect = [&](const ReplayedEntry& replayed, const Effect& effect) {
+    const Status status = logs.targets[replayed.span_index].shard->add_effect(
+        standby.get_client(replayed.job_index), effect);
+    return status.code == ErrorCode::Conflict ? Status() : status;  // store_cursor returns it.
   };
-  if (Status status = replay_logs(standby.get_pool(), logs.spans, add_effects, report_progress);
-      !status.is_ok()) {
+  if (Status status = replay_effects(standby, logs, add_effect, report_progress); !status.is_ok()) {
     return status;
   }
   return standby.process_shards(logs.shards, [&](std::size_t job_index, StandbyShard& shard) {
@@ -164,10 +208,51 @@ Status apply_logs(StandbyShards& standby, const StandbyShards::Selection& shards
   });
 }
 
-Status check_pending_logs(StandbyShards& standby, const StandbyShards::Selection& shards,
-                          const Manifest& manifest, const ProgressHandler& report_progress) {
-  return check_log_segments(standby.get_pool(), list_pending_logs(shards, manifest).spans,
-                            report_progress);
+Status check_logs(StandbyShards& standby, const StandbyShards::Selection& shards,
+                  const Manifest& readable, const Manifest& manifest,
+                  const ProgressHandler& report_progress) {
+  return replay_logs(
+      standby.get_pool(), list_pending_logs(shards, manifest, readable).spans,
+      [](const ReplayedEntry&) { return Status(); }, report_progress);
+}
+
+Result<std::size_t> check_and_apply_logs(StandbyShards& standby,
+                                         const StandbyShards::Selection& shards,
+                                         const Manifest& manifest,
+                                         const ProgressHandler& report_progress) {
+  const PendingLogs logs = list_pending_logs(shards, manifest);
+  std::vector<ByteBuffer> span_effects(logs.spans.size());
+  std::atomic<std::size_t> byte_count = 0;
+  const auto buffer_effect = [&](const ReplayedEntry& replayed, const Effect& effect) {
+    if ((byte_count += effect.key.size() + effect.cell_name.size() + effect.value.size()) <=
+        max_buffered_effect_bytes) {
+      encode_fields(span_effects[replayed.span_index], effect);
+    }
+    return Status();
+  };
+  Status status = replay_effects(standby, logs, buffer_effect, report_progress);
+  const auto apply_effects = [&](std::size_t job_index, StandbyShard& shard) {
+    RoleClient& client = standby.get_client(job_index);
+    Status result;
+    for (std::size_t index = 0; index < span_effects.size(); ++index) {
+      if (logs.targets[index].shard == &shard) {
+        visit_effects(span_effects[index].get_view(), [&](const Effect& effect, bool) {
+          result = result.is_ok() ? shard.add_effect(client, effect) : result;
+        });
+      }
+    }
+    return result.is_ok()
+               ? shard.store_cursor(client, move_cursor(shard.cursor, manifest, shard.hashes))
+               : result;
+  };
+  if (status.is_ok() && byte_count > max_buffered_effect_bytes) {
+    span_effects.clear();
+    status = apply_logs(standby, shards, manifest, report_progress);
+  } else if (status.is_ok()) {
+    raise_targets(logs.shards, manifest);
+    status = standby.process_shards(logs.shards, apply_effects);
+  }
+  return status.is_ok() ? Result(byte_count.load()) : status;
 }
 
 Status apply_committed_locks(StandbyShards& standby, const StandbyShards::Selection& shards,
@@ -221,9 +306,10 @@ Result<Manifest> find_reachable_manifest(ArchiveCatalog& catalog,
   for (const StandbyShard* shard : shards) {
     if (shard->cursor.gap_count != first_cursor.gap_count ||
         shard->cursor.manifest_number > last.number) {
-      return make_error(ErrorCode::InvalidArgument,
+      // An archiver rewrites what a store has lost.
+      return make_error(ErrorCode::Unavailable,
                         "shard {} has cut:{}, which is beyond the archive, or beyond a gap that "
-                        "other shards precede; create the standby again",
+                        "other shards precede",
                         shard->id, shard->cursor.manifest_number);
     }
   }
@@ -232,8 +318,7 @@ Result<Manifest> find_reachable_manifest(ArchiveCatalog& catalog,
   });
   if (manifest.is_ok() && manifest->number == 0) {
     return make_error(ErrorCode::InvalidArgument,
-                      "a gap follows the standby's cut:{}, which has been pruned; create the "
-                      "standby again",
+                      "a gap follows the standby's cut:{}, which has been pruned",
                       first_cursor.manifest_number);
   }
   return manifest;

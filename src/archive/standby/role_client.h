@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "cluster/admin/admin_client.h"
 #include "cluster/cluster_map.h"
@@ -24,7 +25,7 @@ class RoleClient {
   // As of the last fetch_shard_table.
   [[nodiscard]] ClusterVersion get_cluster_version() const { return map_.cluster_version; }
   Result<RoleState> read_role(const ShardTable& table, ShardId shard);
-  // Replaces state if the shard still has it, and otherwise returns Conflict.
+  // Returns Conflict unless the shard still has state. Either way, state becomes the present one.
   // Precondition: no other change has the cursor of detail.
   Status change_role(ShardId shard, RoleState& state, RoleDetail detail,
                      std::string_view effects = {});
@@ -33,15 +34,25 @@ class RoleClient {
   Status refresh_map();
   // Tries the replicas in turn. A repeated change has no second effect.
   Result<RoleState> call_leader(ShardId shard, std::string payload);
+  Result<std::string> call_node(const std::vector<AdminCall>& calls);
 
   std::unique_ptr<AdminClient> admin_;
   Duration timeout_;
   ClusterMap map_;
-  std::map<ShardId, std::size_t> leader_indexes_;  // In the placement, modulo its size.
+  std::map<ShardId, NodeId> leaders_;  // They are tried first.
+  std::set<NodeId> silent_nodes_;      // Their last call has timed out, so they are tried last.
 };
 
+Status make_role_conflict(ShardId shard);
+
+// CB14: it stays the same across splits, and changes if any shard is unfenced. 0 if a shard has no
+// FenceLabel.
+std::uint64_t compute_fence_digest(const std::set<std::uint64_t>& fence_ids);
+
 // CB14: gives every shard the role, as far as it has a leader. The result names one that has not.
-// request is the fence request that an archiver applies, without a fence_id.
-Status set_cluster_role(RoleClient& client, ShardRole role, std::optional<FenceLabel> request = {});
+// request is the fence request that an archiver applies, without a fence_id. Returns the
+// digest of the fence.
+Result<std::uint64_t> set_cluster_role(RoleClient& client, ShardRole role,
+                                       std::optional<FenceLabel> request = {});
 
 }  // namespace tandemkv

@@ -6,6 +6,7 @@
 
 #include "archive/catalog/manifest_search.h"
 #include "archive/standby/cell_copying.h"
+#include "archive/standby/complete_cut.h"
 #include "store/store_keys.h"
 
 namespace tandemkv {
@@ -15,11 +16,42 @@ Result<bool> StandbyApplier::run_step() {
   Result<bool> has_advanced = advance_shards();
   // Without a new cut, no write would show that a promotion has taken over.
   if (!has_advanced.is_ok()) {
+    record_conflicts();
     read_time_ = {};
-  } else if (*has_advanced || start_time > read_time_) {
+  } else if ((*has_advanced && contested_shards_.empty()) || start_time > read_time_) {
     read_time_ = std::chrono::steady_clock::now() + std::chrono::seconds(2);
   }
   return has_advanced.get_status().code == ErrorCode::Conflict ? false : has_advanced;
+}
+
+void StandbyApplier::record_conflicts() {
+  for (const StandbyShard* shard : standby_.select_stages()) {
+    // A split changes the hashes.
+    if (shard->has_conflict && shard->state.hashes == shard->hashes) {
+      ContestedShard& contested = contested_shards_[shard->id];
+      contested.nonce = 0;
+      contested.quiet_interval =
+          std::min<Duration>(2 * contested.quiet_interval, std::chrono::minutes(1));
+    }
+  }
+}
+
+StandbyShards::Selection StandbyApplier::select_uncontested_shards(StandbyStage stage) {
+  const auto time = std::chrono::steady_clock::now();
+  StandbyShards::Selection shards = standby_.select_stages(stage, stage);
+  std::erase_if(shards, [&](const StandbyShard* shard) {
+    const auto item = contested_shards_.find(shard->id);
+    if (item == contested_shards_.end()) {
+      return false;
+    }
+    ContestedShard& contested = item->second;
+    if (std::exchange(contested.nonce, shard->cursor.nonce) != shard->cursor.nonce) {
+      contested.resume_time = time + contested.quiet_interval;
+    }
+    // Only a new read shows that the cursor has not changed.
+    return time < contested.resume_time || time < read_time_;
+  });
+  return shards;
 }
 
 Result<bool> StandbyApplier::advance_shards() {
@@ -42,65 +74,136 @@ Result<bool> StandbyApplier::advance_shards() {
     return false;
   }
   if (!standby_.select_stages(Claimed, Loading).empty()) {
-    status = load_shards();
-    return status.is_ok() ? Result(true) : status;
+    return load_shards();
   }
-  const StandbyShards::Selection shards = standby_.select_stages();
-  const auto get_first_cursor = [&]() -> const StandbyCursor& {
+  Result<bool> has_advanced = apply_next_cuts();
+  if (has_advanced.is_ok() || has_advanced.get_status().code == ErrorCode::Conflict) {
+    return has_advanced;
+  }
+  const Result<StandbyShards::Selection> shards = select_shards_to_reload();
+  return shards.is_ok() && !shards->empty()
+             ? start_reload(*shards, has_advanced.get_status().message)
+             : has_advanced;
+}
+
+// Those behind a gap or a pruning. Unasked, it gives up only a state that cannot be promoted.
+Result<StandbyShards::Selection> StandbyApplier::select_shards_to_reload() {
+  const Result<std::uint64_t> first_number =
+      standby_.get_pool().get_catalog().find_first_number(manifest_directory);
+  if (!first_number.is_ok()) {
+    return first_number.get_status();
+  }
+  StandbyShards::Selection shards;
+  bool has_gap = false;
+  for (StandbyShard* shard : standby_.select_stages()) {
+    const bool precedes_gap = shard->cursor.gap_count < manifests_.get_last().index.gap_count;
+    has_gap |= precedes_gap;
+    if (precedes_gap || shard->cursor.manifest_number < *first_number) {
+      shards.push_back(shard);
+    }
+  }
+  if (!shards.empty() && !(has_gap && reloads_after_gap_)) {
+    if (CompleteCutSearch(standby_, report_progress_).find_last_cut().get_status().code !=
+        ErrorCode::IoError) {
+      shards.clear();
+    }
+  }
+  return shards;
+}
+
+Result<bool> StandbyApplier::start_reload(const StandbyShards::Selection& shards,
+                                          std::string_view cause) {
+  spdlog::warn("deleting the records of {} shards, to load them again: {}", shards.size(), cause);
+  cut_time_ms_ = 0;
+  const Status status =
+      standby_.process_shards(shards, [&](std::size_t job_index, StandbyShard& shard) {
+        return shard.store_cursor(standby_.get_client(job_index),
+                                  {.stage = StandbyStage::Claimed,
+                                   .archive_id = shard.cursor.archive_id,
+                                   .target_number = shard.cursor.manifest_number});
+      });
+  return status.is_ok() ? Result(true) : status;
+}
+
+Result<bool> StandbyApplier::apply_next_cuts() {
+  const auto get_first_cursor = [](const StandbyShards::Selection& shards) -> const StandbyCursor& {
     return (*std::ranges::min_element(
                 shards, {},
                 [](const StandbyShard* shard) { return shard->cursor.manifest_number; }))
         ->cursor;
   };
-  const std::uint64_t first_number = get_first_cursor().manifest_number;
-  const Result<Manifest> manifest =
-      find_reachable_manifest(standby_.get_pool().get_catalog(), shards, last);
-  const auto report_long_step = [&](std::string_view line) {
-    constexpr std::uint64_t max_quiet_count = 30;
-    if (manifest->number > first_number + max_quiet_count) {
-      report_progress_(line);
+  ArchiveCatalog& catalog = standby_.get_pool().get_catalog();
+  const Manifest& last = manifests_.get_last();
+  const Result<Manifest> reachable =
+      find_reachable_manifest(catalog, standby_.select_stages(), last);
+  if (!reachable.is_ok()) {
+    return reachable.get_status();
+  }
+  const StandbyShards::Selection shards = select_uncontested_shards(StandbyStage::Following);
+  const std::uint64_t first_number =
+      shards.empty() ? reachable->number : get_first_cursor(shards).manifest_number;
+  if (first_number < reachable->number) {
+    for (StandbyShard* shard : shards) {
+      // An applier of release 0.4.0 has stored no target.
+      if (shard->cursor.target_number == 0) {
+        shard->cursor.target_number = reachable->number;
+      }
     }
-  };
-  status = manifest.is_ok() ? apply_logs(standby_, shards, *manifest, report_long_step)
-                            : manifest.get_status();
-  if (!status.is_ok()) {
-    return status;
+    const std::uint64_t cut_count = std::min(step_cut_count_, reachable->number - first_number);
+    const Result<Manifest> next = first_number + cut_count < reachable->number
+                                      ? read_manifest(catalog, first_number + cut_count)
+                                      : reachable;
+    const auto report_long_step = [&](std::string_view line) {
+      if (constexpr std::uint64_t max_quiet_count = 30;
+          reachable->number > first_number + max_quiet_count) {
+        report_progress_(
+            fmt::format("from cut:{} to cut:{}: {}", first_number, reachable->number, line));
+      }
+    };
+    // No later cut needs a manifest that is pruned or damaged.
+    const Result<std::size_t> byte_count =
+        check_and_apply_logs(standby_, shards, next.is_ok() ? *next : *reachable, report_long_step);
+    if (!byte_count.is_ok()) {
+      return byte_count.get_status();
+    }
+    step_cut_count_ = std::clamp<std::uint64_t>(
+        cut_count * (max_buffered_effect_bytes / 2) / (*byte_count + 1), 1, 1024);
+    for (const StandbyShard* shard : shards) {
+      contested_shards_.erase(shard->id);
+    }
   }
-  if (cut_time_ms_.exchange(get_first_cursor().time_ms) == 0) {
-    spdlog::info("the standby follows the archive, and has reached {}",
-                 describe_manifest(*manifest));
+  const StandbyCursor& first_cursor = get_first_cursor(standby_.select_stages());
+  if (cut_time_ms_.exchange(first_cursor.time_ms) == 0) {
+    spdlog::info("the standby follows the archive, and has reached {} (cut:{})",
+                 format_archive_time(first_cursor.time_ms), first_cursor.manifest_number);
   }
-  if (manifest->number < last.number) {
+  if (first_number == reachable->number && reachable->number < last.number) {
     return make_error(ErrorCode::Unavailable,
                       "a gap of the archive follows {}; the standby can be promoted at that cut, "
-                      "and must otherwise be created again",
-                      describe_manifest(*manifest));
+                      "and follows again after `standby follow --reload-after-gap`",
+                      describe_manifest(*reachable));
   }
-  return manifest->number > first_number;
+  return first_number < reachable->number;
 }
 
 Status StandbyApplier::check_empty_shards(const StandbyShards::Selection& shards) {
-  std::vector<ShardId> ids;
-  for (const StandbyShard* shard : shards) {
-    ids.push_back(shard->id);
-  }
-  return standby_.read_states(
-      ids, [](ClusterReader& reader, ShardId id, const TransactionsReply& transactions) {
-        const auto make_data_error = [id](std::string_view description) {
-          return make_error(ErrorCode::InvalidArgument,
-                            "a standby must start as an empty cluster, but shard {} has {}", id,
-                            description);
-        };
-        if (!transactions.prepared_parts.empty()) {
-          return make_data_error("a prepared transaction");
-        }
-        return reader.read_cells(0, id, "", [&](std::string_view pairs) {
-          StorePair pair;
-          Decoder{pairs}(pair);
-          return pairs.empty() ? Status()
-                               : make_data_error("key " + quote_bytes(get_record_key(pair.key)));
-        });
-      });
+  return standby_.read_states(list_shard_ids(shards), [](ClusterReader& reader, ShardId id,
+                                                         const TransactionsReply& transactions) {
+    const auto make_data_error = [id](std::string_view description) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "a standby must start as an empty cluster, but shard {} has {}", id,
+                        description);
+    };
+    if (!transactions.prepared_parts.empty()) {
+      return make_data_error("a prepared transaction");
+    }
+    return reader.read_cells(0, id, "", [&](std::string_view pairs) {
+      StorePair pair;
+      Decoder{pairs}(pair);
+      return pairs.empty() ? Status()
+                           : make_data_error("key " + quote_bytes(get_record_key(pair.key)));
+    });
+  });
 }
 
 // A wrong --config must not stop a cluster that serves, even if this part of it is empty.
@@ -128,23 +231,33 @@ Status StandbyApplier::claim_shards() {
   return status.is_ok() ? standby_.set_stage(standby_.select_stages(None, None), Claimed) : status;
 }
 
-Status StandbyApplier::load_shards() {
+Result<bool> StandbyApplier::load_shards() {
   using enum StandbyStage;
-  if (const StandbyShards::Selection claimed = standby_.select_stages(Claimed, Claimed);
-      !claimed.empty()) {
+  if (StandbyShards::Selection claimed = select_uncontested_shards(Claimed); !claimed.empty()) {
+    const auto is_new = [](const StandbyShard* shard) { return shard->cursor.target_number == 0; };
+    if (!std::ranges::all_of(claimed, is_new)) {
+      std::erase_if(claimed, is_new);
+      const Status status = delete_cells(standby_, claimed);
+      return status.is_ok() ? Result(true) : status;
+    }
     // A client may have written before the claim. Or a process of the same part has loaded cells
     // since, and then a change of the cursor fails.
     if (Status status = check_empty_shards(claimed); !status.is_ok()) {
       const Status change_status = standby_.set_stage(claimed, Claimed);
       return change_status.is_ok() ? status : change_status;
     }
-    return standby_.process_shards(claimed, [&](std::size_t job_index, StandbyShard& shard) {
-      StandbyCursor cursor = move_cursor(shard.cursor, manifests_.get_last(), shard.hashes);
-      cursor.stage = Loading;
-      return shard.store_cursor(standby_.get_client(job_index), std::move(cursor));
-    });
+    const Status status =
+        standby_.process_shards(claimed, [&](std::size_t job_index, StandbyShard& shard) {
+          StandbyCursor cursor = move_cursor(shard.cursor, manifests_.get_last(), shard.hashes);
+          cursor.stage = Loading;
+          return shard.store_cursor(standby_.get_client(job_index), std::move(cursor));
+        });
+    return status.is_ok() ? Result(true) : status;
   }
-  StandbyShards::Selection shards = standby_.select_stages(Loading, Loading);
+  StandbyShards::Selection shards = select_uncontested_shards(Loading);
+  if (shards.empty()) {
+    return false;
+  }
   const std::uint64_t number = shards.front()->cursor.manifest_number;
   std::erase_if(shards,
                 [&](const StandbyShard* shard) { return shard->cursor.manifest_number != number; });
@@ -155,12 +268,11 @@ Status StandbyApplier::load_shards() {
   }
   // A later cut would not delete what the interrupted load has written.
   if (manifest->number == 0) {
-    return make_error(
-        ErrorCode::InvalidArgument,
-        "cut:{} was pruned before the standby had loaded it; create the standby again", number);
+    return start_reload(shards, fmt::format("cut:{} was pruned during its load", number));
   }
   spdlog::info("loading {} shards as of {}", shards.size(), describe_manifest(*manifest));
-  return load_cells(standby_, shards, *manifest, report_progress_);
+  const Status status = load_cells(standby_, shards, *manifest, report_progress_);
+  return status.is_ok() ? Result(true) : status;
 }
 
 }  // namespace tandemkv

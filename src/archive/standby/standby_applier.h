@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <map>
 
 #include "archive/catalog/sequence_follower.h"
 #include "archive/standby/standby_shards.h"
@@ -14,9 +15,10 @@ namespace tandemkv {
 class StandbyApplier {
  public:
   StandbyApplier(const AdminClient& admin, CatalogPool& pool, BackupPart part,
-                 ProgressHandler report_progress)
+                 bool reloads_after_gap, ProgressHandler report_progress)
       : standby_(admin, pool),
         part_(part),
+        reloads_after_gap_(reloads_after_gap),
         report_progress_(std::move(report_progress)),
         manifests_(pool.get_catalog(), manifest_directory) {}
 
@@ -29,16 +31,31 @@ class StandbyApplier {
   [[nodiscard]] std::int64_t get_cut_time_ms() const { return cut_time_ms_; }
 
  private:
+  // A shard that another process has written. This one leaves it alone while its cursor changes.
+  struct ContestedShard {
+    std::uint64_t nonce = 0;
+    std::chrono::steady_clock::time_point resume_time;
+    Duration quiet_interval = std::chrono::seconds(1);  // It doubles at each conflict.
+  };
+
   Result<bool> advance_shards();
+  Result<bool> apply_next_cuts();
+  Result<StandbyShards::Selection> select_shards_to_reload();
+  Result<bool> start_reload(const StandbyShards::Selection& shards, std::string_view cause);
+  void record_conflicts();
+  StandbyShards::Selection select_uncontested_shards(StandbyStage stage);
   Status check_empty_shards(const StandbyShards::Selection& shards);
   Status claim_shards();
-  Status load_shards();
+  Result<bool> load_shards();
 
   StandbyShards standby_;
   const BackupPart part_;
+  const bool reloads_after_gap_;  // Even while the cut before it can be promoted.
   const ProgressHandler report_progress_;
   SequenceFollower<ManifestIndex> manifests_;
   std::chrono::steady_clock::time_point read_time_;  // From then on, standby_ is read again.
+  std::map<ShardId, ContestedShard> contested_shards_;
+  std::uint64_t step_cut_count_ = 64;  // It adapts, so that the effects of a step fit in memory.
   std::atomic<bool> is_finished_ = false;
   std::atomic<std::int64_t> cut_time_ms_ = 0;
 };

@@ -17,7 +17,7 @@ namespace tandemkv {
 // A shard passes them in this order.
 enum class StandbyStage : std::uint8_t {
   None,
-  Claimed,    // It refuses clients, and may not be empty.
+  Claimed,    // It refuses clients, and may not be empty. With a target_number, it is reloaded.
   Loading,    // It has some cells of the cut.
   Following,  // It has the cells of the cut, and possibly some effects from after it.
   Promoting,  // The same, and no applier writes to it any more.
@@ -28,7 +28,7 @@ enum class StandbyStage : std::uint8_t {
 // Each has the guarantees of the earlier ones.
 enum class PromotionKind : std::uint8_t {
   Drill,       // The primary continues.
-  Failover,    // At the last reachable cut. A primary that still runs is fenced meanwhile.
+  Failover,    // At the last reachable cut. The primary is fenced, or declared to be down.
   Switchover,  // At a cut that follows the fence, so it has every write of the primary.
 };
 
@@ -54,6 +54,9 @@ struct StandbyCursor {
   // In the shard with the first hash, once a promotion has chosen the manifest of its cut.
   std::uint64_t final_number = 0;
   PromotionKind final_kind = PromotionKind::Drill;  // Whose guarantees that cut has.
+  // Release 0.4.0 lacks these two, so they follow the others only if one is set.
+  std::uint64_t target_number = 0;  // The shard has no effect from after this cut. 0: unknown.
+  std::uint64_t fence_digest = 0;   // Of the confirmed fence under which final_number was chosen.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.stage, self.archive_id, self.manifest_number, self.gap_count,
@@ -64,13 +67,20 @@ struct StandbyCursor {
 // Gives cursor a new nonce, so a change that expects an earlier state has no effect.
 inline std::string encode_new_cursor(StandbyCursor& cursor) {
   cursor.nonce = make_random_seed();
-  return encode_to_string(cursor);
+  std::string bytes = encode_to_string(cursor);
+  if (cursor.target_number != 0 || cursor.fence_digest != 0) {
+    bytes += encode_to_string(cursor.target_number) + encode_to_string(cursor.fence_digest);
+  }
+  return bytes;
 }
 
 // Returns nothing if a later release has written it.
 inline std::optional<StandbyCursor> decode_standby_cursor(std::string_view bytes) {
   StandbyCursor cursor;
-  return bytes.empty() || decode_fields(bytes, cursor) ? std::optional(cursor) : std::nullopt;
+  return bytes.empty() || decode_fields(bytes, cursor) ||
+                 decode_fields(bytes, cursor, cursor.target_number, cursor.fence_digest)
+             ? std::optional(cursor)
+             : std::nullopt;
 }
 
 }  // namespace tandemkv

@@ -4,269 +4,331 @@
 #include <thread>
 
 #include "archive/catalog/manifest_search.h"
-#include "archive/catalog/sequence_follower.h"
 #include "archive/standby/cell_copying.h"
-#include "archive/writer/archiver_state.h"
+#include "archive/standby/complete_cut.h"
+#include "archive/standby/fence_requests.h"
 #include "backup/strong_only_fields.h"
 #include "common/cluster_id.h"
 
 namespace tandemkv {
 namespace {
 
+using namespace std::chrono_literals;
+using enum StandbyStage;
+
 constexpr std::chrono::milliseconds promotion_poll_interval(100);
 
-// CB14. Only one standby can create the object.
-Status claim_archive(StandbyShards& standby) {
-  ArchiveCatalog& catalog = standby.get_pool().get_catalog();
-  const std::string name(promotion_name);
-  const ClusterId cluster_id = standby.get_client().get_admin().find_cluster_id();
-  const Status status = catalog.create_object(name, PromotionIndex{cluster_id}).get_status();
-  const auto promotion = status.is_ok() ? catalog.read_object<PromotionIndex>(name) : status;
-  if (promotion.is_ok() && promotion->index.standby_cluster_id != cluster_id) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "cluster {} has already taken over from this archive; add --drill to promote "
-                      "a copy",
-                      format_cluster_id(promotion->index.standby_cluster_id));
+// Equal to that of a reply only if the same fence has lasted from the one to the other.
+std::uint64_t compute_cut_digest(const ManifestIndex& manifest) {
+  std::set<std::uint64_t> fence_ids;
+  for (const ManifestIndex::Shard& item : manifest.shards) {
+    fence_ids.insert(item.cut.detail.fence.fence_id);
   }
-  return promotion.get_status();
+  return compute_fence_digest(fence_ids);
 }
 
-Result<Manifest> find_final_manifest(StandbyShards& standby, PromotionKind kind) {
-  ArchiveCatalog& catalog = standby.get_pool().get_catalog();
-  const Result<Manifest> last = read_last_manifest(catalog);
-  Result<Manifest> manifest =
-      last.is_ok() ? find_reachable_manifest(catalog, standby.select_stages(), *last) : last;
-  if (manifest.is_ok() && kind == PromotionKind::Switchover && manifest->number != last->number) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "a gap of the archive follows {}, so a promotion would lose writes",
-                      describe_manifest(*manifest));
-  }
-  return manifest;
+bool has_later_indexes(const ManifestIndex& manifest,
+                       const std::vector<StandbyCursor::Source>& sources) {
+  return std::ranges::all_of(manifest.shards, [&](const ManifestIndex::Shard& item) {
+    return std::ranges::none_of(sources, [&](const StandbyCursor::Source& source) {
+      return source.hashes.has_common_hash(item.cut.detail.hashes) &&
+             source.index >= item.cut.index;
+    });
+  });
 }
 
-// Returns the last cut, once that satisfies is_accepted.
-Result<Manifest> wait_for_cut(StandbyShards& standby,
-                              const std::function<bool(const Manifest&)>& is_accepted) {
-  SequenceFollower<ManifestIndex> manifests(standby.get_pool().get_catalog(), manifest_directory);
-  for (;; std::this_thread::sleep_for(promotion_poll_interval)) {
-    if (Status status = manifests.read_new_objects(); !status.is_ok()) {
+// CB13, CB14. Every command takes the same steps, and only the stored choice of a cut lets it skip
+// any. It takes nothing about the primary from an earlier command.
+//
+//   prepare_promotion  Changes neither cluster. A cut is complete, and an archiver can fence.
+//   fence_primary      From here on, the primary may refuse its clients.
+//   choose_cut         Ends the appliers, and stores the cut with its fence. This is irrevocable.
+//   finish_cut         Brings each shard to that cut.
+//   confirm_fence      The fence exists now, and is the stored one. Only then do the shards serve.
+class Promotion {
+ public:
+  Promotion(StandbyShards& standby, PromotionOptions options,
+            const ProgressHandler& report_progress)
+      : standby_(standby),
+        catalog_(standby.get_pool().get_catalog()),
+        kind_(options.kind),
+        needs_confirmation_(options.kind != PromotionKind::Drill && !options.is_primary_down),
+        report_progress_(report_progress),
+        search_(standby, report_progress) {}
+
+  // After Conflict, call it again.
+  Status run_attempt() {
+    Status status = read_shards();
+    if (status.is_ok() && !is_cut_chosen() && !is_prepared_) {
+      status = prepare_promotion();
+      status = status.is_ok() ? fence_primary() : status;
+      is_prepared_ = status.is_ok();
+    }
+    status = status.is_ok() ? claim_archive() : status;
+    status = status.is_ok() ? choose_cut() : status;
+    status = status.is_ok() ? finish_cut() : status;
+    status = status.is_ok() ? confirm_fence() : status;
+    return status.is_ok() ? standby_.set_stage(standby_.select_stages(Final, Final), Promoted)
+                          : status;
+  }
+
+  PromotionResult get_result() { return {get_first_cursor(), omission_}; }
+
+  // Adds the commands that end the state in which neither cluster serves.
+  [[nodiscard]] Status add_remedy(Status error) const {
+    if (is_claimed_) {
+      error.message +=
+          ". The archivers of this URL fence the primary. To complete the promotion, repeat "
+          "`tandemkv standby promote`, if need be with --primary-is-down in place of --planned "
+          "once the primary is down or fenced. To undo it, unless `tandemkv standby status` prints "
+          "`primary` for the standby: stop those archivers, run `tandemkv standby unfence` on the "
+          "primary, and archive to a new URL";
+    }
+    return error;
+  }
+
+ private:
+  const StandbyCursor& get_first_cursor() { return standby_.select_stages().front()->cursor; }
+  bool is_cut_chosen() { return get_first_cursor().final_number != 0; }
+
+  Status read_shards() {
+    const Status status = standby_.read_shards();
+    return status.is_ok() ? check_cursors() : status;
+  }
+
+  // No command can add a guarantee to a cut that an earlier one has chosen.
+  Status check_cursors() {
+    if (const auto shards = standby_.select_stages(None, Loading); !shards.empty()) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "shard {} has no cut of the archive; run `tandemkv standby follow` for "
+                        "every part until it has",
+                        shards.front()->id);
+    }
+    const StandbyCursor& cursor = get_first_cursor();
+    if (!is_cut_chosen() || kind_ <= cursor.final_kind) {
+      return {};
+    }
+    return cursor.final_kind == PromotionKind::Drill
+               ? make_error(ErrorCode::InvalidArgument,
+                            "a promotion with --drill has chosen cut:{}, and the cluster has not "
+                            "followed since; only --drill can finish it, and a takeover needs a "
+                            "new standby",
+                            cursor.final_number)
+               : make_error(ErrorCode::InvalidArgument,
+                            "the promotion has chosen cut:{}, which may lack writes of the "
+                            "primary; finish it without --planned",
+                            cursor.final_number);
+  }
+
+  Status read_claim() {
+    const auto promotion = catalog_.find_object<PromotionIndex>(std::string(promotion_name));
+    if (!promotion.is_ok() || !*promotion) {
+      return promotion.get_status();
+    }
+    const ClusterId cluster_id = (*promotion)->index.standby_cluster_id;
+    is_claimed_ = cluster_id == standby_.get_client().get_admin().find_cluster_id();
+    return is_claimed_ ? Status()
+                       : make_error(ErrorCode::InvalidArgument,
+                                    "cluster {} has already taken over from this archive; add "
+                                    "--drill to promote a copy",
+                                    format_cluster_id(cluster_id));
+  }
+
+  // Only one standby can create the object, which makes the archivers fence the primary.
+  Status claim_archive() {
+    if (kind_ == PromotionKind::Drill || is_claimed_) {
+      return {};
+    }
+    const PromotionIndex promotion{standby_.get_client().get_admin().find_cluster_id()};
+    is_claimed_ = true;  // A failed creation can take effect.
+    const Status status =
+        catalog_.create_object(std::string(promotion_name), promotion).get_status();
+    return status.is_ok() ? read_claim() : status;
+  }
+
+  Result<FenceReplyIndex> request_reply() {
+    const Result<Manifest> last = read_last_manifest(catalog_);
+    const std::size_t shard_count = last.is_ok() ? last->index.shards.size() : 0;
+    Result<FenceReplyIndex> reply =
+        request_fence_reply(catalog_, 20s + shard_count * 20ms, report_progress_);
+    if (reply.is_ok() && is_claimed_ && reply->fence_digest == 0) {
+      reply = Status{ErrorCode::Unavailable, "the archiver has not found the object promotion"};
+    }
+    if (reply.is_ok()) {
+      return reply;
+    }
+    return make_error(reply.get_status().code,
+                      "the primary's fence cannot be confirmed: {}. If the primary is down, or "
+                      "`tandemkv standby fence` has fenced it, promote with --primary-is-down",
+                      reply.get_status().message);
+  }
+
+  // The last cut that the standby can reach. A switchover accepts only the last of the archive.
+  Result<CompleteCut> find_final_cut() {
+    Result<CompleteCut> cut = search_.find_last_cut();
+    if (cut.is_ok() && kind_ == PromotionKind::Switchover && !cut->problem.is_ok()) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the standby cannot pass {}, so a promotion would lose writes: {}",
+                        describe_manifest(cut->manifest), cut->problem.message);
+    }
+    return cut;
+  }
+
+  // The appliers still run meanwhile. A standby that cannot finish must not fence the primary.
+  Status prepare_promotion() {
+    Status status = kind_ == PromotionKind::Drill ? Status() : read_claim();
+    status = status.is_ok() ? find_final_cut().get_status() : status;
+    if (!status.is_ok() || !needs_confirmation_ || is_claimed_) {
       return status;
     }
-    if (is_accepted(manifests.get_last())) {
-      return manifests.get_last();
+    const Result<FenceReplyIndex> reply = request_reply();
+    return reply.is_ok() && kind_ == PromotionKind::Switchover ? wait_until_current(*reply)
+                                                               : reply.get_status();
+  }
+
+  // Keeps the primary serving while an archiver or an applier is down or behind.
+  Status wait_until_current(const FenceReplyIndex& reply) {
+    for (std::uint64_t number = 0;; std::this_thread::sleep_for(promotion_poll_interval)) {
+      const Status status = read_shards();
+      const Result<CompleteCut> cut = status.is_ok() ? find_final_cut() : status;
+      if (!cut.is_ok()) {
+        return cut.get_status();
+      }
+      if (number == 0 && !has_later_indexes(cut->manifest.index, reply.commit_indexes)) {
+        report_progress_("waiting for a new cut, which needs `archive run` for every part");
+        continue;
+      }
+      number = number == 0 ? cut->manifest.number : number;
+      const auto is_behind = [&](const StandbyShard* shard) {
+        return shard->cursor.manifest_number < number;
+      };
+      // The appliers have exited if another command has taken a shard from them.
+      if (!standby_.select_stages(Promoting).empty() ||
+          std::ranges::none_of(standby_.select_stages(), is_behind)) {
+        return {};
+      }
+      report_progress_(fmt::format(
+          "waiting for the standby to reach cut:{}, which needs `standby follow` for every part",
+          number));
     }
   }
-}
 
-// Keeps the primary serving while an archiver or an applier is down or behind. A wrong clock can
-// only change the time of the fence.
-Status wait_until_current(StandbyShards& standby, std::uint64_t earlier_number,
-                          const ProgressHandler& report_progress) {
-  using enum StandbyStage;
-  const std::int64_t start_time_ms = read_unix_time_ms();
-  const Result<Manifest> recent = wait_for_cut(standby, [&](const Manifest& manifest) {
-    report_progress(
-        fmt::format("waiting for a cut after {}, which needs `archive run` for every part",
-                    format_archive_time(start_time_ms)));
-    return manifest.number > earlier_number &&
-           manifest.index.get_earliest_time_ms() > start_time_ms;
-  });
-  const auto is_behind = [&](const StandbyShard* shard) {
-    return shard->cursor.manifest_number < recent->number;
-  };
-  Status status = recent.get_status();
-  // The appliers have exited if an earlier command has taken a shard from them.
-  while (status.is_ok() && standby.select_stages(Promoting).empty() &&
-         std::ranges::any_of(standby.select_stages(), is_behind)) {
-    report_progress(fmt::format(
-        "waiting for the standby to reach cut:{}, which needs `standby follow` for every part",
-        recent->number));
-    std::this_thread::sleep_for(promotion_poll_interval);
-    status = standby.read_shards();
-    status = status.is_ok() ? find_final_manifest(standby, PromotionKind::Switchover).get_status()
-                            : status;
+  // A cut of the fence has every write. A failover waits for one only while new cuts arrive.
+  Status fence_primary() {
+    if (Status status = claim_archive(); !status.is_ok() || !needs_confirmation_) {
+      return status;
+    }
+    SequenceFollower<ManifestIndex> manifests(catalog_, manifest_directory);
+    std::ignore = manifests.read_new_objects();  // find_final_cut reports what is unreadable.
+    while (true) {
+      const std::uint64_t start_number = manifests.get_last().number;
+      const Result<FenceReplyIndex> reply = request_reply();
+      if (!reply.is_ok()) {
+        return reply.get_status();
+      }
+      fence_digest_ = reply->fence_digest;
+      for (const auto deadline = std::chrono::steady_clock::now() + 5s;
+           std::chrono::steady_clock::now() < deadline;
+           std::this_thread::sleep_for(promotion_poll_interval)) {
+        std::ignore = manifests.read_new_objects();
+        if (compute_cut_digest(manifests.get_last().index) == fence_digest_) {
+          return {};
+        }
+        report_progress_(
+            "the primary is fenced; waiting for its next cut, which needs `archive run` for every "
+            "part");
+      }
+      if (kind_ != PromotionKind::Switchover && manifests.get_last().number == start_number) {
+        return {};
+      }
+    }
   }
-  return status;
-}
 
-// CB14. Returns a cut that follows a fence from after the call. An earlier fence proves nothing,
-// since the primary may have been unfenced.
-Result<Manifest> fence_primary(StandbyShards& standby, const ProgressHandler& report_progress) {
-  ArchiveCatalog& catalog = standby.get_pool().get_catalog();
-  Status status = claim_archive(standby);
-  const Result<std::uint64_t> last_number =
-      status.is_ok() ? catalog.find_last_number(fence_request_directory) : status;
-  if (!last_number.is_ok()) {
-    return last_number.get_status();
-  }
-  const FenceLabel request{.archive_id = catalog.get_identity().archive_id,
-                           .request_number = *last_number + 1};
-  // A request that another command has created since the listing serves as well.
-  status = catalog
-               .create_object(make_numbered_name(fence_request_directory, request.request_number),
-                              FenceRequestIndex{read_unix_time_ms()})
-               .get_status();
-  const auto has_applied_request = [&](const Manifest& last) {
-    report_progress("waiting for the archivers to fence the primary, and for the next cut");
-    return last.number != 0 && std::ranges::all_of(last.index.shards, [&](const auto& item) {
-             return item.cut.detail.fence.has_applied_request(request);
-           });
-  };
-  return status.is_ok() ? wait_for_cut(standby, has_applied_request) : status;
-}
-
-// CB14. A cut that an earlier command has chosen lacks no write only if its fence has lasted.
-Status check_fence_continuity(StandbyShards& standby, const Manifest& recent) {
-  const std::uint64_t number = standby.select_stages().front()->cursor.final_number;
-  if (number == 0 || number >= recent.number) {
-    return {};
-  }
-  const Result<Manifest> chosen =
-      select_manifest(standby.get_pool().get_catalog(), {.manifest_number = number});
-  const auto has_other_fence = [&](const ManifestIndex::Shard& item) {
-    return item.cut.detail.fence.fence_id !=
-           chosen->index.get_source_shard(item).cut.detail.fence.fence_id;
-  };
-  if (chosen.is_ok() && std::ranges::any_of(recent.index.shards, has_other_fence)) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "the primary was unfenced after cut:{}, which an earlier promotion has "
-                      "chosen; a switchover needs a new archive and a new standby",
-                      number);
-  }
-  return chosen.get_status();
-}
-
-// Returns the last cut, if the standby can reach it.
-Result<Manifest> check_final_manifest(StandbyShards& standby, PromotionKind kind,
-                                      const ProgressHandler& report_progress) {
-  Result<Manifest> manifest = find_final_manifest(standby, kind);
-  const Status status = manifest.is_ok() ? check_pending_logs(standby, standby.select_stages(),
-                                                              *manifest, report_progress)
-                                         : Status();
-  if (!status.is_ok()) {
-    return make_error(status.code, "the standby cannot reach {}: {}", describe_manifest(*manifest),
-                      status.message);
-  }
-  return manifest;
-}
-
-// The appliers still run meanwhile. A standby that cannot finish must not fence the primary.
-// For a switchover, it returns the cut of fence_primary.
-Result<Manifest> prepare_promotion(StandbyShards& standby, PromotionKind kind,
-                                   const ProgressHandler& report_progress) {
-  const bool is_cut_chosen = standby.select_stages().front()->cursor.final_number != 0;
-  if (is_cut_chosen && kind != PromotionKind::Switchover) {
-    return Manifest();
-  }
-  Result<Manifest> manifest = is_cut_chosen ? read_last_manifest(standby.get_pool().get_catalog())
-                                            : check_final_manifest(standby, kind, report_progress);
-  if (!manifest.is_ok() || kind == PromotionKind::Drill) {
-    return manifest;
-  }
-  if (kind == PromotionKind::Failover) {
-    const Status status = claim_archive(standby);
-    return status.is_ok() ? manifest : status;
-  }
-  const Status status = wait_until_current(standby, manifest->number, report_progress);
-  return status.is_ok() ? fence_primary(standby, report_progress) : status;
-}
-
-// No command can add a guarantee to a cut that an earlier one has chosen.
-Status check_final_kind(const StandbyCursor& cursor, PromotionKind kind) {
-  if (cursor.final_number == 0 || kind <= cursor.final_kind) {
-    return {};
-  }
-  return cursor.final_kind == PromotionKind::Drill
-             ? make_error(ErrorCode::InvalidArgument,
-                          "a promotion with --drill has chosen cut:{}, and the cluster has not "
-                          "followed since; only --drill can finish it, and a takeover needs a new "
-                          "standby",
-                          cursor.final_number)
-             : make_error(ErrorCode::InvalidArgument,
-                          "the promotion has chosen cut:{}, which may lack writes of the primary; "
-                          "finish it without --planned",
-                          cursor.final_number);
-}
-
-// The choice follows the last write of any applier, so no shard has an effect from after that cut.
-// Of concurrent commands, the one that changes the first shard decides.
-Result<Manifest> choose_final_manifest(StandbyShards& standby, PromotionKind kind) {
-  StandbyShard& first_shard = *standby.select_stages().front();
-  if (const std::uint64_t number = first_shard.cursor.final_number; number != 0) {
-    return select_manifest(standby.get_pool().get_catalog(), {.manifest_number = number});
-  }
-  Result<Manifest> manifest = find_final_manifest(standby, kind);
-  if (!manifest.is_ok()) {
-    return manifest;
-  }
-  StandbyCursor cursor = first_shard.cursor;
-  cursor.final_number = manifest->number;
-  cursor.final_kind = manifest->index.is_fenced() ? kind : std::min(kind, PromotionKind::Failover);
-  const Status status = first_shard.store_cursor(standby.get_client(), std::move(cursor));
-  return status.is_ok() ? manifest : status;
-}
-
-Status attempt_promotion(StandbyShards& standby, PromotionKind kind,
-                         std::optional<Manifest>& prepared_cut,
-                         const ProgressHandler& report_progress) {
-  using enum StandbyStage;
-  Status status = standby.read_shards();
-  if (!status.is_ok()) {
+  // The choice follows the last write of any applier. Of concurrent commands, the one that changes
+  // the first shard decides.
+  Status choose_cut() {
+    Status status = standby_.take_shards_from_appliers();
+    if (status = status.is_ok() ? check_cursors() : status; !status.is_ok() || is_cut_chosen()) {
+      return status;
+    }
+    const Result<CompleteCut> cut = find_final_cut();
+    if (!cut.is_ok()) {
+      return cut.get_status();
+    }
+    if (kind_ == PromotionKind::Switchover &&
+        compute_cut_digest(cut->manifest.index) != fence_digest_) {
+      is_prepared_ = false;
+      return {ErrorCode::Conflict, "the primary was unfenced meanwhile"};
+    }
+    StandbyCursor cursor = get_first_cursor();
+    cursor.final_number = cut->manifest.number;
+    cursor.final_kind = kind_;
+    cursor.fence_digest = fence_digest_;
+    status =
+        standby_.select_stages().front()->store_cursor(standby_.get_client(), std::move(cursor));
+    if (status.is_ok() && !cut->problem.is_ok()) {
+      omission_ = fmt::format("the cuts from cut:{} to cut:{} are incomplete: {}",
+                              cut->manifest.number + 1, cut->last_number, cut->problem.message);
+    }
     return status;
   }
-  if (const auto shards = standby.select_stages(None, Loading); !shards.empty()) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "shard {} has no cut of the archive; run `tandemkv standby follow` for every "
-                      "part until it has",
-                      shards.front()->id);
-  }
-  const auto get_first_cursor = [&]() -> const StandbyCursor& {
-    return standby.select_stages().front()->cursor;
-  };
-  status = check_final_kind(get_first_cursor(), kind);
-  if (status.is_ok() && !prepared_cut) {
-    Result<Manifest> manifest = prepare_promotion(standby, kind, report_progress);
-    if (!manifest.is_ok()) {
-      return manifest.get_status();
+
+  Status finish_cut() {
+    const StandbyShards::Selection shards = standby_.select_stages(Promoting, Promoting);
+    if (shards.empty()) {
+      return {};
     }
-    prepared_cut = std::move(*manifest);
-    status = check_final_kind(get_first_cursor(), kind);
+    const Result<Manifest> manifest = read_manifest(catalog_, get_first_cursor().final_number);
+    Status status = manifest.is_ok() ? add_strong_only_fields(standby_.get_client().get_admin(),
+                                                              manifest->index.strong_only_fields)
+                                     : manifest.get_status();
+    status = status.is_ok() ? apply_logs(standby_, shards, *manifest, report_progress_) : status;
+    return status.is_ok() ? apply_committed_locks(standby_, shards, *manifest, report_progress_)
+                          : status;
   }
-  if (status.is_ok() && kind == PromotionKind::Switchover) {
-    status = check_fence_continuity(standby, *prepared_cut);
-  }
-  if (!standby.select_stages(Following, Promoting).empty()) {
-    status = status.is_ok()
-                 ? standby.set_stage(standby.select_stages(Following, Following), Promoting)
-                 : status;
-    const Result<Manifest> manifest =
-        status.is_ok() ? choose_final_manifest(standby, kind) : status;
-    status = manifest.is_ok() ? check_final_kind(get_first_cursor(), kind) : manifest.get_status();
-    if (!status.is_ok()) {
-      return status;
+
+  Status confirm_fence() {
+    if (!needs_confirmation_) {
+      return {};
     }
-    const StandbyShards::Selection shards = standby.select_stages(Promoting, Promoting);
-    status = add_strong_only_fields(standby.get_client().get_admin(),
-                                    manifest->index.strong_only_fields);
-    status = status.is_ok() ? apply_logs(standby, shards, *manifest, report_progress) : status;
-    status = status.is_ok() ? apply_committed_locks(standby, shards, *manifest, report_progress)
-                            : status;
+    const Result<FenceReplyIndex> reply = request_reply();
+    // A cut that --primary-is-down has chosen has no fence.
+    if (const StandbyCursor& cursor = get_first_cursor();
+        reply.is_ok() && reply->fence_digest != cursor.fence_digest &&
+        (cursor.fence_digest != 0 || kind_ == PromotionKind::Switchover)) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the primary was unfenced after cut:{}, which the promotion has chosen; "
+                        "only --primary-is-down finishes it, without the later writes",
+                        cursor.final_number);
+    }
+    return reply.get_status();
   }
-  // No shard serves before all have their records.
-  return status.is_ok() ? standby.set_stage(standby.select_stages(Final, Final), Promoted) : status;
-}
+
+  StandbyShards& standby_;
+  ArchiveCatalog& catalog_;
+  const PromotionKind kind_;
+  const bool needs_confirmation_;
+  const ProgressHandler& report_progress_;
+  CompleteCutSearch search_;
+  bool is_claimed_ = false;  // The archive has a promotion of this standby.
+  bool is_prepared_ = false;
+  std::uint64_t fence_digest_ = 0;  // Of the reply to fence_primary.
+  std::string omission_;
+};
 
 }  // namespace
 
-Result<StandbyCursor> promote_standby(StandbyShards& standby, PromotionKind kind,
-                                      const ProgressHandler& report_progress) {
-  for (std::optional<Manifest> prepared_cut;;
-       std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
-    const Status status = attempt_promotion(standby, kind, prepared_cut, report_progress);
+Result<PromotionResult> promote_standby(StandbyShards& standby, PromotionOptions options,
+                                        const ProgressHandler& report_progress) {
+  Promotion promotion(standby, options, report_progress);
+  // The delay lets a concurrent command finish a long step.
+  for (Duration max_delay = 20ms;; max_delay = std::min<Duration>(2 * max_delay, 5s)) {
+    const Status status = promotion.run_attempt();
     if (status.code != ErrorCode::Conflict) {
-      return status.is_ok() ? Result(standby.select_stages().front()->cursor) : status;
+      return status.is_ok() ? Result(promotion.get_result()) : promotion.add_remedy(status);
     }
     report_progress(status.message);
+    std::this_thread::sleep_for(max_delay * (make_random_seed() % 100 + 1) / 100);
   }
 }
 

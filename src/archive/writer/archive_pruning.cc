@@ -12,13 +12,22 @@ namespace tandemkv {
 namespace {
 
 using ObjectNames = std::vector<std::string>;
+using Bases = std::vector<BaseReference>;
+
+Bases list_bases(const ManifestIndex& manifest) {
+  Bases bases;
+  for (const ManifestIndex::Shard& item : manifest.shards) {
+    bases.push_back(item.base);
+  }
+  return bases;
+}
 
 // No later manifest has an earlier base, or a base with an earlier marker's segment.
-Status list_unneeded_segments(ArchiveCatalog& catalog, const ManifestIndex& manifest,
+Status list_unneeded_segments(ArchiveCatalog& catalog, const Bases& first_bases,
                               ObjectNames& names) {
   std::map<SegmentStream, std::uint64_t> earlier_sequences;
-  for (const ManifestIndex::Shard& item : manifest.shards) {
-    const auto& [stream, sequence] = item.base.earlier_segment;
+  for (const BaseReference& base : first_bases) {
+    const auto& [stream, sequence] = base.earlier_segment;
     std::uint64_t& earliest = earlier_sequences.try_emplace(stream, sequence).first->second;
     earliest = std::min(earliest, sequence);
   }
@@ -45,10 +54,10 @@ Status list_unneeded_segments(ArchiveCatalog& catalog, const ManifestIndex& mani
 }
 
 // This includes the pieces of interrupted bases.
-Status list_unneeded_bases(ObjectStore& store, const ManifestIndex& manifest, ObjectNames& names) {
+Status list_unneeded_bases(ObjectStore& store, const Bases& first_bases, ObjectNames& names) {
   std::map<ShardId, LogIndex> first_indexes;
-  for (const ManifestIndex::Shard& item : manifest.shards) {
-    const BaseId& id = item.base.id;
+  for (const BaseReference& base : first_bases) {
+    const BaseId& id = base.id;
     LogIndex& first_index = first_indexes.try_emplace(id.shard, id.index).first->second;
     first_index = std::min(first_index, id.index);
   }
@@ -91,16 +100,78 @@ Status list_incomplete_objects(ObjectStore& store, ObjectNames& names) {
   return {};
 }
 
-// Waits until is_reached holds for the last manifest.
-Status wait_for_manifest(SequenceFollower<ManifestIndex>& manifests,
-                         const std::function<bool(const ManifestIndex&)>& is_reached) {
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
-    if (Status status = manifests.read_new_objects();
-        !status.is_ok() ||
-        (manifests.get_last().number != 0 && is_reached(manifests.get_last().index))) {
-      return status;
+// Adds what precedes first_bases to names.
+Status list_unneeded_objects(ArchiveCatalog& catalog, const Bases& first_bases,
+                             ObjectNames& names) {
+  Status status = list_incomplete_objects(catalog.get_store(), names);
+  status = status.is_ok() ? list_unneeded_segments(catalog, first_bases, names) : status;
+  return status.is_ok() ? list_unneeded_bases(catalog.get_store(), first_bases, names) : status;
+}
+
+Status delete_objects(CatalogPool& pool, const ObjectNames& names) {
+  return pool.process_items(names.size(), [&](std::size_t job_index, std::size_t index) {
+    return pool.get_catalog(job_index).get_store().delete_object(names[index]);
+  });
+}
+
+// It has no cut to retain.
+Result<std::uint64_t> prune_standby_archive(CatalogPool& pool) {
+  ArchiveCatalog& catalog = pool.get_catalog();
+  const auto last = catalog.read_last_index<StandbyBasesIndex>(standby_base_directory);
+  if (!last.is_ok() || last->index.bases.empty()) {
+    return last.is_ok() ? Result<std::uint64_t>(0) : last.get_status();
+  }
+  Result<ObjectNames> names = catalog.list_names_before(standby_base_directory, last->number);
+  Status status = names.is_ok() ? list_unneeded_objects(catalog, last->index.bases, *names)
+                                : names.get_status();
+  if (status.is_ok() && !names->empty()) {
+    std::this_thread::sleep_for(max_observation_age);  // As for manifests.
+    status = delete_objects(pool, *names);
+  }
+  return status.is_ok() ? Result<std::uint64_t>(names->size()) : status;
+}
+
+// Follows the last manifest, and before the first one the bases of a standby.
+struct BaseFollower {
+  explicit BaseFollower(ArchiveCatalog& catalog)
+      : manifests(catalog, manifest_directory), standby_bases(catalog, standby_base_directory) {}
+
+  [[nodiscard]] bool has_manifest() const { return manifests.get_last().number != 0; }
+  // Waits until is_reached holds for the present bases.
+  Status wait_for_bases(const std::function<bool(const Bases&)>& is_reached) {
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+      Status status = manifests.read_new_objects();
+      status = status.is_ok() && !has_manifest() ? standby_bases.read_new_objects() : status;
+      const Bases bases = has_manifest() ? list_bases(manifests.get_last().index)
+                                         : standby_bases.get_last().index.bases;
+      if (!status.is_ok() || (!bases.empty() && is_reached(bases))) {
+        return status;
+      }
     }
   }
+
+  SequenceFollower<ManifestIndex> manifests;
+  SequenceFollower<StandbyBasesIndex> standby_bases;
+};
+
+// Returns once every shard has a base whose marker follows the call.
+Status request_new_bases(ArchiveCatalog& catalog, BaseFollower& follower,
+                         const ProgressHandler& report_progress) {
+  const Result<std::uint64_t> last_number = catalog.find_last_number(renewal_directory);
+  if (!last_number.is_ok()) {
+    return last_number.get_status();
+  }
+  // A renewal that another command has created since the listing serves as well.
+  const Status status = catalog
+                            .create_object(make_numbered_name(renewal_directory, *last_number + 1),
+                                           RenewalIndex{read_unix_time_ms()})
+                            .get_status();
+  return !status.is_ok() ? status : follower.wait_for_bases([&](const Bases& bases) {
+    const std::size_t renewed_count = std::ranges::count_if(
+        bases, [&](const BaseReference& base) { return base.renewal_number > *last_number; });
+    report_progress(fmt::format("{} of {} shards have a new base", renewed_count, bases.size()));
+    return renewed_count == bases.size();
+  });
 }
 
 }  // namespace
@@ -109,7 +180,7 @@ Result<std::uint64_t> prune_archive(CatalogPool& pool, Duration retention) {
   ArchiveCatalog& catalog = pool.get_catalog();
   const Result<Manifest> last = catalog.read_last_index<ManifestIndex>(manifest_directory);
   if (!last.is_ok() || last->number == 0) {
-    return last.is_ok() ? Result<std::uint64_t>(0) : last.get_status();
+    return last.is_ok() ? prune_standby_archive(pool) : last.get_status();
   }
   // So neither a stopped cluster nor one wrong clock shortens what is restorable.
   const std::int64_t limit_ms = std::min(last->index.get_latest_time_ms(), read_unix_time_ms()) -
@@ -136,46 +207,28 @@ Result<std::uint64_t> prune_archive(CatalogPool& pool, Duration retention) {
     }
   }
   ObjectNames names;
-  Status status = list_incomplete_objects(catalog.get_store(), names);
-  status = status.is_ok() ? list_unneeded_segments(catalog, first->index, names) : status;
-  status = status.is_ok() ? list_unneeded_bases(catalog.get_store(), first->index, names) : status;
-  const auto delete_object = [&](std::size_t job_index, std::size_t index) {
-    return pool.get_catalog(job_index).get_store().delete_object(names[index]);
-  };
-  status = status.is_ok() ? pool.process_items(names.size(), delete_object) : status;
+  Status status = list_unneeded_objects(catalog, list_bases(first->index), names);
+  status = status.is_ok() ? delete_objects(pool, names) : status;
   return status.is_ok() ? Result<std::uint64_t>(manifests->size() + names.size()) : status;
 }
 
 Status renew_bases(ArchiveCatalog& catalog, const ProgressHandler& report_progress) {
   const std::int64_t start_time_ms = read_unix_time_ms();
-  SequenceFollower<ManifestIndex> manifests(catalog, manifest_directory);
+  BaseFollower follower(catalog);
   // The segment with a new base's marker must have no entry from before the call.
   report_progress("waiting for a new cut, which needs `archive run` for every part");
-  Status status = wait_for_manifest(manifests, [&](const ManifestIndex& manifest) {
+  Status status = follower.wait_for_bases([&](const Bases&) {
     constexpr std::int64_t max_clock_error_ms = 2000;
-    return manifest.is_time_precise() &&
-           manifest.get_earliest_time_ms() > start_time_ms + max_clock_error_ms;
+    const ManifestIndex& manifest = follower.manifests.get_last().index;
+    return !follower.has_manifest() ||
+           (manifest.is_time_precise() &&
+            manifest.get_earliest_time_ms() > start_time_ms + max_clock_error_ms);
   });
-  const Result<std::uint64_t> last_number =
-      status.is_ok() ? catalog.find_last_number(renewal_directory) : status;
-  if (!last_number.is_ok()) {
-    return last_number.get_status();
+  // A standby has no cut, so the markers of a first renewal show that its log is archived that far.
+  if (status.is_ok() && !follower.has_manifest()) {
+    status = request_new_bases(catalog, follower, report_progress);
   }
-  // A renewal that another command has created since the listing serves as well.
-  status = catalog
-               .create_object(make_numbered_name(renewal_directory, *last_number + 1),
-                              RenewalIndex{start_time_ms})
-               .get_status();
-  return !status.is_ok() ? status
-                         : wait_for_manifest(manifests, [&](const ManifestIndex& manifest) {
-                             const std::size_t renewed_count =
-                                 std::ranges::count_if(manifest.shards, [&](const auto& item) {
-                                   return item.base.renewal_number > *last_number;
-                                 });
-                             report_progress(fmt::format("{} of {} shards have a new base",
-                                                         renewed_count, manifest.shards.size()));
-                             return renewed_count == manifest.shards.size();
-                           });
+  return status.is_ok() ? request_new_bases(catalog, follower, report_progress) : status;
 }
 
 }  // namespace tandemkv

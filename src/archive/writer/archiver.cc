@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "archive/standby/role_client.h"
+#include "archive/standby/fence_requests.h"
 #include "archive/writer/archive_pruning.h"
 #include "archive/writer/base_archiver.h"
 #include "archive/writer/log_archiver.h"
 #include "archive/writer/manifest_writer.h"
+#include "archive/writer/standby_base_writer.h"
 #include "backup/cluster_reader.h"
 #include "cluster/admin/settings_client.h"
-#include "common/cluster_id.h"
 #include "runtime/random_seed.h"
 
 namespace tandemkv {
@@ -44,27 +44,6 @@ Status enable_cuts(AdminClient& admin, const ClusterMap& map) {
   }
   spdlog::info("setting cut_interval=1s in the cluster");
   return set_stored_settings(admin, {"settings.cut_interval=1s"}).get_status();
-}
-
-// CB14. Every part does it for all shards, since the others may be down. It never stops, since
-// both clusters would serve after a `standby unfence`.
-Status fence_after_promotion(ArchiveCatalog& catalog, RoleClient& client, bool& has_logged) {
-  const auto promotion = catalog.find_object<PromotionIndex>(std::string(promotion_name));
-  if (!promotion.is_ok() || !*promotion) {
-    return promotion.get_status();
-  }
-  const Result<std::uint64_t> number = catalog.find_last_number(fence_request_directory);
-  if (!number.is_ok()) {
-    return number.get_status();
-  }
-  Status status = set_cluster_role(
-      client, ShardRole::Fenced,
-      FenceLabel{.archive_id = catalog.get_identity().archive_id, .request_number = *number});
-  if (status.is_ok() && !std::exchange(has_logged, true)) {
-    spdlog::warn("the cluster is fenced, since its standby {} takes over",
-                 format_cluster_id((*promotion)->index.standby_cluster_id));
-  }
-  return status;
 }
 
 }  // namespace
@@ -106,14 +85,22 @@ Status Archiver::start_threads(AdminClient& admin) {
       });
   tasks_.start_thread(
       [this, client = RoleClient(admin, 1s), catalog = root->open_sibling()]() mutable {
-        bool has_logged = false;
-        tasks_.repeat_step("test for a promotion", 1s, [&]() -> Result<bool> {
-          client.get_admin().poll_connections();
-          const Status status = fence_after_promotion(catalog, client, has_logged);
-          return status.is_ok() ? Result(false) : status;
-        });
+        FenceResponder responder(client, catalog);
+        tasks_.repeat_step("test for a promotion", FenceResponder::step_interval,
+                           [&]() -> Result<bool> {
+                             const Status status = responder.run_step();
+                             return status.is_ok() ? Result(false) : status;
+                           });
       });
   if (stream.part_number == 1) {
+    tasks_.start_thread(
+        [this, stream, client = RoleClient(admin, 1s), catalog = root->open_sibling()]() mutable {
+          StandbyBaseWriter writer(client, catalog, stream.partitioning, state_);
+          tasks_.repeat_step("list the bases of a standby", 1s, [&]() -> Result<bool> {
+            const Status status = writer.run_step();
+            return status.is_ok() ? Result(false) : status;
+          });
+        });
     tasks_.start_thread([this, pool = CatalogPool(*root, options_.job_count)]() mutable {
       tasks_.repeat_step(
           "prune the archive", std::clamp<Duration>(options_.retention / 10, 1s, 10min),

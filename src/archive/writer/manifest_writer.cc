@@ -33,7 +33,7 @@ Status ManifestWriter::adopt_last_manifest(const Status& status) {
   read_time_ = SteadyClock::now() + std::chrono::milliseconds(cursors_.empty() ? 0 : 2000);
   const auto& [number, manifest] = manifests_.get_last();
   if (number == 0) {
-    return status;
+    return status.is_ok() && !cursors_.empty() ? skip_standby_segments() : status;
   }
   if (manifest.partitioning != partitioning_) {
     return make_error(ErrorCode::InvalidArgument,
@@ -55,6 +55,18 @@ Status ManifestWriter::adopt_last_manifest(const Status& status) {
     cursor.next_segment = std::max(cursor.next_segment, first_segment.value_or(SegmentId()));
   }
   return status;
+}
+
+Status ManifestWriter::skip_standby_segments() {
+  const auto last = pool_.get_catalog().read_last_index<StandbyBasesIndex>(standby_base_directory);
+  for (const SegmentId& segment : last.is_ok() ? last->index.segments : std::vector<SegmentId>()) {
+    for (StreamCursor& cursor : cursors_) {
+      if (cursor.next_segment.stream == segment.stream) {
+        cursor.next_segment = std::max(cursor.next_segment, segment);
+      }
+    }
+  }
+  return last.get_status();
 }
 
 Result<std::optional<SegmentIndex>> ManifestWriter::read_next_segment(ArchiveCatalog& catalog,

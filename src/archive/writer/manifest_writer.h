@@ -30,6 +30,8 @@ class ManifestWriter {
   // Follows each call of manifests_, and returns its status unless the partitioning has ended. Even
   // a call that fails can have read a manifest, whose cut must not be repeated.
   Status adopt_last_manifest(const Status& status);
+  // Before the first manifest. A pruning may delete the segments that it skips.
+  Status skip_standby_segments();
   // Returns nothing if the segment does not exist yet.
   static Result<std::optional<SegmentIndex>> read_next_segment(ArchiveCatalog& catalog,
                                                                StreamCursor& cursor);

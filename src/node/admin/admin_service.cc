@@ -196,6 +196,10 @@ void set_role(Node& node, const Json& arguments, const AdminResponder& responder
   const ShardId shard = arguments.at("shard");
   RoleChange change;
   const bool has_change = arguments.contains("payload");
+  // One cell can exceed any request (X4). The limit stays below that of links, which have priority.
+  if (arguments.value("is_large_change_next", false)) {
+    node.get_transport().set_frame_limit(responder.get_connection(), max_node_frame_bytes - 1);
+  }
   if (has_change && !decode_fields(arguments["payload"].get_ref<const std::string&>(), change)) {
     responder.send_error({ErrorCode::InvalidArgument, "payload is not an encoded RoleChange"});
   } else if (!node.get_shard_table().has_data_shard(shard)) {
