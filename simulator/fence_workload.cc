@@ -49,7 +49,7 @@ void FenceWorkload::start_write() {
 void FenceWorkload::fence_write(Write& write) {
   SimulatedClient* const client = random_.draw_item(clients_);
   client->fence_shards(shards_, 2s, [this, &write, client](const FenceResult& result) {
-    if (is_active_ && result.status.is_ok() && result.is_supported) {
+    if (is_active_ && result.status.is_ok()) {
       client->submit_request(client->open_unrecorded_session(), write.read,
                              [&write](const Reply& reply) {
                                if (reply.is_ok()) {

@@ -39,7 +39,7 @@ void IdempotencyWorkload::start_order() {
   const std::uint32_t shard_count = cluster_.get_config().shard_count;
   Order& order = orders_.emplace_back(Order{fmt::format("order:{}", orders_.size())});
   draw_keys(order);
-  order.uses_additions = cluster_.get_initial_cluster_version() >= 4 && random_.draw_boolean(0.3);
+  order.uses_additions = random_.draw_boolean(0.3);
   const std::size_t first_shard = random_.draw_index(shard_count);
   for (auto count = random_.draw_integer(1, shard_count); count > 0; --count) {
     const auto shard = static_cast<ShardId>((first_shard + count) % shard_count);

@@ -80,7 +80,6 @@ void RollbackWorkload::move_item(const std::string& source_key, std::int64_t mov
   });
 }
 
-// The client refuses this below cluster version 4, which ends the rollback as any error does.
 void RollbackWorkload::read_version(const std::shared_ptr<Rollback>& rollback,
                                     std::size_t shard_index) {
   if (shard_index == rollback->shard_keys.size()) {

@@ -101,7 +101,7 @@ ClusterOptions draw_options(std::uint64_t seed) {
   }
   options.has_table_store = random.draw_boolean(0.25);
   if (random.draw_boolean(0.15)) {
-    options.cluster_version = current_cluster_version - 1;
+    options.cluster_version = min_cluster_version;
   }
   if (random.draw_boolean(0.4)) {
     options.datagrams = draw_datagram_options(random);

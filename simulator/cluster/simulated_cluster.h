@@ -91,9 +91,6 @@ class SimulatedCluster {
   void raise_cluster_version();
   // Call before a vouch that loses committed entries.
   void stop_log_checks() { checks_logs_ = false; }
-  [[nodiscard]] ClusterVersion get_initial_cluster_version() const {
-    return initial_cluster_version_;
-  }
   // Gives the nodes a map without moves. Precondition: every view has reached its placement.
   void complete_moves();
   // Takes the place of the admin service's reports (V13). Returns true if no move remains.

@@ -346,13 +346,11 @@ void Network::send_output(Socket& sender) {
 // Returns the frames that are delivered in order, and schedules the delivery of the others.
 namespace {
 
-// L4. Returns frame unchanged unless it is an Append whose entries have checksums.
+// L4. Returns frame unchanged unless it is an Append with entries.
 std::string change_entry_bit(std::string frame, Random& random) {
   std::string_view frames = frame;
   const auto append = Envelope{.payload = *take_frame(frames)}.decode_message<Append>();
-  std::string_view first_entry;
-  Decoder(append ? append->run.entries : "")(first_entry);
-  if (!first_entry.empty() && has_entry_checksum(first_entry)) {
+  if (append && !append->run.entries.empty()) {
     const std::string_view entries = append->run.entries;
     char& byte = frame[entries.data() - frame.data() + random.draw_index(entries.size())];
     byte = static_cast<char>(byte ^ (1 << random.draw_index(8)));

@@ -108,12 +108,8 @@ ClusterSnapshot::Leaders ClusterSnapshot::prepare_nodes() {
         return;
       }
       leaders.nodes.push_back(node);
-      if (reply.contains("epoch")) {
-        leaders.highest_epoch = std::max(leaders.highest_epoch, reply.at("epoch").get<Epoch>());
-        record_time(reply);
-      } else {
-        leaders.has_previous_release = true;
-      }
+      leaders.highest_epoch = std::max(leaders.highest_epoch, reply.at("epoch").get<Epoch>());
+      record_time(reply);
     });
     if (is_ready || SteadyClock::now() > deadline) {
       return leaders;
@@ -131,13 +127,13 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool
       return error;
     }
   }
-  const bool is_paused = is_cut && leaders.has_previous_release;
   if (is_cut) {
-    if (Status status = is_paused ? pause_writes(leaders) : plan_cut(leaders); !status.is_ok()) {
+    if (Status status = plan_cut(leaders); !status.is_ok()) {
       return status;
     }
   }
-  nlohmann::json arguments = {{"is_planned", is_cut && !is_paused}, {"is_paused", is_paused}};
+  // Nodes of 0.4.0 require is_paused.
+  nlohmann::json arguments = {{"is_planned", is_cut}, {"is_paused", false}};
   if (is_cut || shards == ShardTable(admin_.get_config().shard_count).list_data_shards()) {
     append_markers(leaders, arguments);
   } else {
@@ -149,9 +145,7 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool
   for (const ShardId shard : shards) {
     if (!shards_.contains(shard)) {
       return make_node_error(fmt::format("shard {} has no leader{}", shard,
-                                         is_paused ? ", or its pause timed out"
-                                         : is_cut  ? ", or an election has preceded the cut"
-                                                   : ""));
+                                         is_cut ? ", or an election has preceded the cut" : ""));
     }
   }
   // A snapshot at the marker's position proves that the log up to the marker has committed.
@@ -193,19 +187,6 @@ Status ClusterSnapshot::plan_cut(const Leaders& leaders) {
                       nodes.front(), failover_timeout / 1s));
     }
   }
-}
-
-Status ClusterSnapshot::pause_writes(const Leaders& leaders) {
-  constexpr Duration max_pause = 1s;
-  for (const Result<std::string>& reply : admin_.execute_calls(
-           make_calls(leaders.nodes, "pause_writes", {{"timeout_us", max_pause.count()}}),
-           max_pause)) {
-    if (!reply.is_ok()) {
-      return make_error(ErrorCode::Unavailable, "cannot pause writes: {}",
-                        reply.get_status().message);
-    }
-  }
-  return {};
 }
 
 std::vector<AdminCall> ClusterSnapshot::make_calls(const std::vector<NodeId>& nodes,
@@ -493,7 +474,7 @@ ClusterSnapshot::Hashes ClusterSnapshot::compute_hashes(const ProgressHandler& r
 Result<TransactionsReply> ClusterSnapshot::read_transactions(ShardId shard) {
   for (std::vector<Holder> holders; !(holders = list_holders(shard, 1)).empty();) {
     AdminCall call = make_call(holders.front().node, "read_transactions", shard);
-    call.arguments["applies_additions"] = true;
+    call.arguments["applies_additions"] = true;  // Nodes of 0.4.0 require it.
     const Result<std::string> body = admin_.execute_calls({call}, snapshot_read_timeout).front();
     const auto has_other_hash = [&](const Holder& holder) {
       return holder.transaction_hash != hash_bytes(*body);

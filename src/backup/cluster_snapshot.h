@@ -92,7 +92,6 @@ class ClusterSnapshot {
   struct Leaders {
     std::vector<NodeId> nodes;
     Epoch highest_epoch = Epoch::None;
-    bool has_previous_release = false;  // Such a node cannot plan a cut.
   };
 
   Status repeat_marking(const std::vector<ShardId>& shards, bool is_cut);
@@ -101,7 +100,6 @@ class ClusterSnapshot {
   Leaders prepare_nodes();
   // Returns once no request with the cut's epoch would wait (E7).
   Status plan_cut(const Leaders& leaders);
-  Status pause_writes(const Leaders& leaders);
   [[nodiscard]] std::vector<AdminCall> make_calls(const std::vector<NodeId>& nodes,
                                                   const std::string& command,
                                                   nlohmann::json arguments) const;

@@ -121,13 +121,9 @@ Result<int> execute_on_members(AdminClient& admin, const std::string& command,
                                const nlohmann::json& arguments, const std::string& count_name) {
   const auto deadline = std::chrono::steady_clock::now() + serving_timeout;
   int count = 0;
-  for (const auto& [node, identity] : admin.fetch_identities()) {
-    // The previous release needs no such command, and would ignore the limits in its arguments.
-    if (identity.is_ok() && identity->max_cluster_version < current_cluster_version) {
-      continue;
-    }
+  for (const NodeConfig& node : admin.get_config().nodes) {
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
-      const Result<nlohmann::json> reply = admin.execute_call({node, command, arguments});
+      const Result<nlohmann::json> reply = admin.execute_call({node.id, command, arguments});
       const Status& status = reply.get_status();
       if (reply.is_ok() || status.message.find(empty_node_message) != std::string::npos) {
         count += reply.is_ok() ? reply->at(count_name).get<int>() : 0;

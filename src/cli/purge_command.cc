@@ -36,9 +36,8 @@ Result<ClusterStatus> require_settled_cluster(AdminClient& admin) {
                         shard.problem);
     }
   }
-  if (status->cluster_version < 4 || !status->moves.empty() || !status->splits.empty()) {
-    return Status{ErrorCode::Unavailable,
-                  "an upgrade, a split or a move of replicas is unfinished"};
+  if (!status->moves.empty() || !status->splits.empty()) {
+    return Status{ErrorCode::Unavailable, "a split or a move of replicas is unfinished"};
   }
   return status;
 }

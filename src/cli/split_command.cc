@@ -44,10 +44,6 @@ class SplitCommand {
     if (Status status = take_map(map_client_.change_map({})); !status.is_ok()) {
       return status;
     }
-    // A node of the previous release could not name the reason.
-    if (Status status = check_split_version(map_); !status.is_ok()) {
-      return status;
-    }
     return options_.is_cancellation ? cancel_split()
            : options_.shard_count   ? grow_cluster(*options_.shard_count)
                                     : split_one_shard(ShardId{*options_.shard});
@@ -141,27 +137,9 @@ class SplitCommand {
     return {};
   }
 
-  // The status of a large cluster takes long, so this uses the summaries.
-  Status check_clients() {
-    std::vector<NodeId> nodes;
-    for (const auto& [node, reply] : admin_.execute_on_all("status", {{"summary", true}})) {
-      if (reply.is_ok() && reply->get<NodeReport>().unsplittable_client_count > 0) {
-        nodes.push_back(node);
-      }
-    }
-    return nodes.empty() ? Status{}
-                         : make_error(ErrorCode::Unavailable,
-                                      "clients or gateways before release 0.4.0 are connected to "
-                                      "node {}, and a split would refuse them; upgrade them first",
-                                      fmt::join(nodes, ", "));
-  }
-
   Status split_at(ShardId shard, KeyHash first_hash) {
-    Status status = map_.has_splits() ? Status{} : check_clients();
-    if (status.is_ok()) {
-      status =
-          change_map({.kind = MapChangeKind::SplitShard, .shard = shard, .first_hash = first_hash});
-    }
+    const Status status =
+        change_map({.kind = MapChangeKind::SplitShard, .shard = shard, .first_hash = first_hash});
     if (status.is_ok() && has_split(first_hash)) {
       print_split(first_hash);
       return {};

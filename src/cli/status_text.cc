@@ -124,9 +124,6 @@ std::string format_version_line(const ClusterStatus& status) {
   std::string condition;
   if (!nodes.empty()) {
     condition = fmt::format(", until node {} has been upgraded or removed", format_ranges(nodes));
-  } else if (status.unsearched_shard_count > 0) {
-    condition = fmt::format(", until {} shards have converted the idempotency keys of 0.1.0",
-                            status.unsearched_shard_count);
   }
   return fmt::format("Version  {}; cluster version {}{}\n",
                      fmt::join(group_nodes(status, &NodeStatus::version), ", "),

@@ -53,7 +53,7 @@ struct ClientContext {
 
   [[nodiscard]] Instant get_time() const { return clock.get_time(); }
 
-  // Whether every node understands the requests that version has added. False before any ShardInfo.
+  // Whether every node understands the requests that version has added. Needs a ShardInfo.
   [[nodiscard]] bool has_cluster_version(ClusterVersion version) const {
     return cluster_version >= version;
   }

@@ -23,6 +23,13 @@ constexpr Duration min_silence = milliseconds(250);
 // A failed connection says nothing about the node for longer than this.
 constexpr Duration max_failure_age = UnreachableNode::repeat_interval + max_reconnect_delay;
 
+// J2. A node before release 0.4.0 names no cluster version.
+bool is_outdated_shard_info(std::string_view payload) {
+  ShardInfo info{.cluster_version = 0};
+  return get_frame_type<MessageType>(payload) == ShardInfo::type && decode_frame(payload, info) &&
+         info.cluster_version < min_cluster_version;
+}
+
 }  // namespace
 
 bool NodeLink::is_silent(Instant now) const {
@@ -264,6 +271,9 @@ void NodeLinks::handle_frame(ConnectionId connection, std::string_view payload) 
   } else if (get_frame_type<MessageType>(payload) == Ping::type) {
     link.ping_time = context_.get_time();
     transport_->send_message(connection, PingReply{});
+  } else if (!link.is_ready && is_outdated_shard_info(payload)) {
+    close_link(link, {ErrorCode::InvalidArgument, fmt::format("it {}", outdated_cluster_message)},
+               true);
   } else if (!listener_.handle_message(link, payload)) {
     close_link(link, {ErrorCode::Unavailable, "received a malformed frame"}, false);
   } else if (!link.is_ready) {

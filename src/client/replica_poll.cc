@@ -54,8 +54,7 @@ bool WitnessPolicy::decode_small_request(const ClientRequest& request) {
 bool WitnessPolicy::is_fast_path_possible(const ShardRoute& route, const ClientRequest& request) {
   if (!context_.options.use_witnesses || route.view.term != route.term ||
       route.voters.size() != context_.replica_count || !decode_small_request(request) ||
-      find_slow_reason({operations_, request.operations.size(), context_.has_cluster_version(4)}) !=
-          SlowReason::None) {
+      find_slow_reason({operations_, request.operations.size()}) != SlowReason::None) {
     return false;
   }
   for (const Operation& operation : operations_) {

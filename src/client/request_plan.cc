@@ -159,12 +159,6 @@ Status RequestPlanner::plan_request(const Request& request, std::optional<ShardI
       !status.is_ok()) {
     return status;
   }
-  // A follower of release 0.3.3 could not decode the lock on a key prefix.
-  if (request.permits_reserved_keys() && !context_.has_cluster_version(4) &&
-      names_key_prefix(operations_)) {
-    return {ErrorCode::InvalidArgument,
-            "a transaction on a key prefix needs cluster version 4; upgrade all nodes first"};
-  }
   plan.operation_count = operations_.size();
   plan.has_idempotency_key = !request.get_idempotency_keys().empty();
   if (operations_.front().kind == OperationKind::ScanKeys) [[unlikely]] {
@@ -209,7 +203,6 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
   }
   plan.shard = shards_.front();
   plan.has_mutation = has_mutation(operations_);
-  plan.has_addition = has_addition(operations_);
   plan.retries_conflicts = request.get_conflict_retry();
   plan.reserves_results = has_many_shards && context_.result_budget != nullptr &&
                           std::ranges::any_of(operations_, returns_stored_values);

@@ -39,7 +39,6 @@ struct RequestPlan {
   RequestKind kind = RequestKind::Flush;  // Of each part, or of a transaction's decider part.
   ShardId shard{};                        // Of the first part.
   bool has_mutation = false;
-  bool has_addition = false;
   bool has_idempotency_key = false;
   bool has_several_keys = false;
   std::uint64_t fingerprint = 0;  // If has_idempotency_key.

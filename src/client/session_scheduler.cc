@@ -187,8 +187,6 @@ void SessionScheduler::advance_task(Task& task) {
     await_resolution(task);
   } else if (!admit_task(task)) {
     finish_task(task);
-  } else if (task.plan.has_addition && !context_.has_cluster_version(4)) {
-    await_cluster_version(task);
   } else if (needs_barrier(task)) {
     start_barrier(task);
   } else if (task.plan.kind == RequestKind::Flush) {
@@ -278,21 +276,6 @@ bool SessionScheduler::needs_barrier(const Task& task) const {
                                               task.session->dependency_shard);
   }
   return task.plan.shard != task.session->dependency_shard || task.plan.parts.size() > 1;
-}
-
-// A node of release 0.3.3 cannot decode an addition. The client knows the version once it has a
-// route.
-void SessionScheduler::await_cluster_version(Task& task) {
-  task.call_count = 1;
-  caller_.await_leader(task.plan.shard, task.deadline, [this, &task](const CallResult& result) {
-    task.call_count = 0;
-    task.reply.status = result.status;
-    if (task.reply.is_ok() && !context_.has_cluster_version(4)) {
-      task.reply.status = {ErrorCode::InvalidArgument,
-                           "add_to_field needs cluster version 4; upgrade all nodes first"};
-    }
-    advance_task(task);
-  });
 }
 
 void SessionScheduler::start_barrier(Task& task) {

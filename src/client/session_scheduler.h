@@ -105,7 +105,6 @@ class SessionScheduler final : private WriteListener {
   [[nodiscard]] static bool needs_resolution(const Task& task);
   [[nodiscard]] bool needs_barrier(const Task& task) const;
   void await_resolution(Task& task);
-  void await_cluster_version(Task& task);
   void start_barrier(Task& task);
   void start_calls(Task& task);
   void start_part(Task& task, ShardId shard, std::string_view operations, const RequestPart* part);

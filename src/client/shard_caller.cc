@@ -180,9 +180,7 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
                              !request.waits_for_lock && call.options.uses_witnesses &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
-  request.checksum = is_witnessed(request.kind) && context_.has_cluster_version(4)
-                         ? compute_request_checksum(request)
-                         : 0;
+  request.checksum = is_witnessed(request.kind) ? compute_request_checksum(request) : 0;
   if (is_causal(request.kind)) {
     time_anchor_.stamp_request(request);
   }
@@ -405,8 +403,6 @@ void ShardCaller::handle_call_reply(Call& call, NodeLink& sender, const ClientRe
            (call.has_witness_records && reply.outcome == ErrorCode::InvalidArgument)) &&
           (call.is_cancelling || is_decisive(call.request))) {
         handle_refusal(call, reply);
-      } else if (call.request.kind == RequestKind::Fence && context_.has_cluster_version(4)) {
-        handle_refusal(call, reply);  // The leader has yet to learn that version.
       } else {
         finish_call(call, {{reply.outcome, std::string(reply.result)}, reply});
       }

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/check.h"
-#include "common/keys.h"
 
 namespace tandemkv {
 namespace {
@@ -43,30 +42,11 @@ struct PendingFences : std::enable_shared_from_this<PendingFences> {
   // SP9. A write that was sent to a child before the fence was requested follows a committed split,
   // which the reply shows.
   void handle_result(ShardId shard, const CallResult& call) {
-    if (call.reply.kind == ReplyKind::Invalid) {
-      read_epoch(shard);
-      return;
-    }
     if (std::vector<KeyHash> hashes; decode_fields(call.reply.result, hashes)) {
       add_splits(hashes);
       fence_descendants(shard);
     }
     finish_shard(call.status);
-  }
-
-  // During a rolling upgrade, a session token must still get the present leader's epoch (E4).
-  void read_epoch(ShardId shard) {
-    if (std::exchange(result.is_supported, false)) {
-      keys = table.make_key_per_shard();
-    }
-    const auto read = std::make_shared<Request>();
-    read->get_field(std::string(obsolete_record_prefix) + keys.at(to_integer(shard)), "epoch");
-    caller.start_call({.kind = RequestKind::StrongRead,
-                       .shard = shard,
-                       .operations = read->get_encoded_operations()},
-                      deadline, [self = shared_from_this(), read](const CallResult& call) {
-                        self->finish_shard(call.status);
-                      });
   }
 
   void finish_shard(const Status& status) {
@@ -86,7 +66,6 @@ struct PendingFences : std::enable_shared_from_this<PendingFences> {
   Instant deadline;
   FenceCallback callback;
   FenceResult result;
-  std::vector<std::string> keys;  // One of each shard. Empty while result.is_supported.
 };
 
 }  // namespace

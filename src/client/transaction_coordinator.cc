@@ -92,8 +92,7 @@ void TransactionCoordinator::begin_attempt(const TransactionPointer& transaction
 // I7. A failure must follow the session's dependency, so one of the two votes must carry that.
 void TransactionCoordinator::find_leading_part(Transaction& transaction) const {
   const RequestPlan& plan = transaction.plan;
-  if (!plan.has_idempotency_key || plan.has_several_keys || transaction.order.has_decider ||
-      !context_.has_cluster_version(4)) {
+  if (!plan.has_idempotency_key || plan.has_several_keys || transaction.order.has_decider) {
     return;
   }
   for (std::size_t index = 0; index < plan.parts.size(); ++index) {

@@ -15,15 +15,6 @@ constexpr std::uint32_t max_score = 64;
 constexpr std::uint32_t dominant_score_ratio = 4;
 constexpr std::int64_t max_time_lead_us = 1'000'000;
 constexpr Duration max_lock_wait = milliseconds(max_leader_wait_ms / 2);
-// Below cluster version 4, a decider on a lower shard makes this many retries without a wait.
-constexpr std::uint32_t max_unordered_retry_count = 4;
-
-// Prefers a part that has more than idempotency keys.
-const RequestPart& find_highest_part(const RequestPlan& plan) {
-  return *std::ranges::max_element(plan.parts, {}, [](const RequestPart& part) {
-    return std::pair(!part.record_hashes.empty(), part.shard);
-  });
-}
 
 }  // namespace
 
@@ -118,12 +109,6 @@ const RequestPart* TransactionPlanner::choose_decider(const RequestPlan& plan,
   if (hot_count > 1 && history.start_time_us != 0 && can_omit_decider(plan, history)) {
     return nullptr;
   }
-  // Without start times, only the order of the shards prevents those deadlocks. A transaction
-  // without retries never waits.
-  if (history.start_time_us == 0 && plan.retries_conflicts && !history.is_confirmation &&
-      (hot_count > 1 || history.conflict_count > max_unordered_retry_count)) {
-    return &find_highest_part(plan);
-  }
   return plan.named_decider
              ? &*std::ranges::find(plan.parts, *plan.named_decider, &RequestPart::shard)
              : decider;
@@ -131,7 +116,7 @@ const RequestPart* TransactionPlanner::choose_decider(const RequestPlan& plan,
 
 AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan, AttemptHistory& history) {
   // Without a start time, a part that is not queued fails at its first conflict.
-  if (history.start_time_us == 0 && plan.retries_conflicts && context_.has_cluster_version(4)) {
+  if (history.start_time_us == 0 && plan.retries_conflicts) {
     const std::int64_t time_us =
         router_.get_cluster_time().value_or(context_.clock.get_wall_time()).count();
     // Equal times would make both transactions yield. A corrected clock must still take effect.
@@ -163,10 +148,7 @@ AttemptPlan TransactionPlanner::plan_attempt(const RequestPlan& plan, AttemptHis
   if (decider != nullptr) {
     indexes.push_back(static_cast<std::size_t>(decider - plan.parts.data()));
     attempt.has_decider = true;
-    const bool is_wait_unordered = history.start_time_us == 0 &&
-                                   decider->shard < find_highest_part(plan).shard &&
-                                   history.conflict_count <= max_unordered_retry_count;
-    attempt.is_decider_queued = is_queued(*decider) && !is_wait_unordered;
+    attempt.is_decider_queued = is_queued(*decider);
     // At such a rate, the cost of witnesses matters more than the round trip that they save.
     attempt.uses_witnesses = get_score(*decider) < max_score;
   } else {

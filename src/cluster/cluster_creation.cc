@@ -82,6 +82,10 @@ Result<ClusterMap> plan_creation(const ClusterConfig& config, const IdentityRepo
                         "in the founding nodes; restart it with this file",
                         node.id);
     }
+    if (report->max_cluster_version < min_cluster_version) {
+      return make_error(ErrorCode::InvalidArgument, "node {} {}", node.id,
+                        outdated_cluster_message);
+    }
     map.cluster_version = std::min(map.cluster_version, report->max_cluster_version);
     // N7: the other nodes too, which may still expect the cluster that this one replaces.
     map.founding_disks.push_back(report->disk_id);

@@ -15,7 +15,7 @@ struct IdentityReport {
   DiskId disk_id = DiskId::None;  // Set exactly if cluster_id is not.
   std::uint64_t placement_hash = 0;
   std::vector<NodeId> legacy_nodes;
-  ClusterVersion max_cluster_version = min_cluster_version;  // Of the node's program.
+  ClusterVersion max_cluster_version = 0;  // Of the node's program, or 0 before 0.4.0.
   // Set with disk_id, and drawn by the running process. It is disk_id unless that is older.
   DiskId start_id = DiskId::None;
 };

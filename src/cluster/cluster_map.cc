@@ -1,7 +1,6 @@
 #include "cluster/cluster_map.h"
 
 #include <algorithm>
-#include <iterator>
 #include <string_view>
 
 namespace tandemkv {
@@ -63,10 +62,8 @@ std::uint64_t ClusterMap::get_move_version(ShardId shard) const {
 }
 
 void ClusterMap::record_move_change(ShardId shard) {
-  if (cluster_version >= 4) {
-    move_versions.resize(placement.size(), version);
-    move_versions[to_integer(shard)] = version + 1;
-  }
+  move_versions.resize(placement.size(), version);
+  move_versions[to_integer(shard)] = version + 1;
 }
 
 bool ClusterMap::is_move_source(ShardId shard, NodeId node) const {
@@ -88,25 +85,6 @@ std::vector<NodeId> ClusterMap::list_outdated_nodes() const {
     }
   }
   return outdated_nodes;
-}
-
-// Only a cluster that release 0.1 has created lacks founding_disks, and can have such keys.
-std::vector<ShardId> ClusterMap::list_unsearched_shards() const {
-  std::vector<ShardId> shards;
-  if (cluster_version < 4 && founding_disks.empty()) {
-    for (std::uint32_t shard = 0; ShardId{shard} < get_metadata_shard(); ++shard) {
-      if (!std::ranges::binary_search(searched_shards, ShardId{shard})) {
-        shards.push_back(ShardId{shard});
-      }
-    }
-  }
-  return shards;
-}
-
-std::vector<ShardId> ClusterMap::list_awaited_conversions() const {
-  std::vector<ShardId> shards;
-  std::ranges::set_union(unconverted_shards, list_unsearched_shards(), std::back_inserter(shards));
-  return shards;
 }
 
 bool ClusterMap::is_legacy_node(NodeId node) const {

@@ -91,10 +91,8 @@ struct ClusterMap {
   // J1. Like the settings, it may be newer than the rest of a node's map.
   ClusterVersion cluster_version = min_cluster_version;
   std::vector<NodeId> upgraded_nodes;  // They have reported a later cluster version.
-  // I6, sorted: their leaders have reported a conversion below current_cluster_version.
-  std::vector<ShardId> searched_shards;
-  // V13, by shard: no later map has changed its moves. Empty before the first move of cluster
-  // version 4, since earlier programs would not update it.
+  std::vector<ShardId> unused_shards;  // Only 0.4.0 below cluster version 4 has listed any.
+  // V13, by shard: no later map has changed its moves. Empty before the first move.
   std::vector<std::uint64_t> move_versions;
   // As in ShardTable. The children are the last items of placement.
   std::vector<KeyHash> split_hashes;
@@ -132,10 +130,6 @@ struct ClusterMap {
   }
   // The nodes that keep cluster_version below current_cluster_version.
   [[nodiscard]] std::vector<NodeId> list_outdated_nodes() const;
-  // I6: the shards that do so, since release 0.3.3 may not have finished their conversion.
-  [[nodiscard]] std::vector<ShardId> list_unsearched_shards() const;
-  // The shards for whose conversion keyed requests or the cluster version wait.
-  [[nodiscard]] std::vector<ShardId> list_awaited_conversions() const;
   [[nodiscard]] bool is_legacy_node(NodeId node) const;
   // True if a disk of node that has node_cluster_id is a disk of this cluster.
   [[nodiscard]] bool accepts_node(NodeId node, ClusterId node_cluster_id) const;
@@ -146,7 +140,7 @@ struct ClusterMap {
     visit.visit_added(self.cluster_id, self.founding_disks, self.legacy_nodes, self.settings);
     visit.visit_added(self.full_nodes);
     visit.visit_added(self.unconverted_shards);
-    visit.visit_added(self.cluster_version, self.upgraded_nodes, self.searched_shards);
+    visit.visit_added(self.cluster_version, self.upgraded_nodes, self.unused_shards);
     visit.visit_added(self.move_versions);
     visit.visit_added_if(self.has_splits(), self.split_hashes, self.split);
   }

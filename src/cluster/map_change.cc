@@ -120,17 +120,9 @@ void record_version_report(ClusterMap& map, NodeId node) {
   if (std::ranges::count(map.list_outdated_nodes(), node) > 0) {
     map.upgraded_nodes.push_back(node);
   }
-  if (map.list_outdated_nodes().empty() && map.list_unsearched_shards().empty()) {
+  if (map.list_outdated_nodes().empty()) {
     map.cluster_version = std::max(map.cluster_version, current_cluster_version);
     map.upgraded_nodes.clear();
-    map.searched_shards.clear();
-  }
-}
-
-void record_conversion(ClusterMap& map, ShardId shard) {
-  std::erase(map.unconverted_shards, shard);
-  if (std::ranges::binary_search(map.list_unsearched_shards(), shard)) {
-    map.searched_shards.insert(std::ranges::upper_bound(map.searched_shards, shard), shard);
   }
 }
 
@@ -141,8 +133,8 @@ Status add_split_intent(ClusterMap& map, ShardId shard, KeyHash first_hash) {
     return {};
   }
   const ShardTable table = map.make_shard_table();
-  if (Status status = check_split_version(map); !status.is_ok()) {
-    return status;
+  if (!map.unconverted_shards.empty()) {
+    return {invalid, "a split needs a complete upgrade; see `tandemkv status`"};
   }
   if (!table.has_data_shard(shard)) {
     return make_error(invalid, "shard={} is no data shard", shard);
@@ -227,7 +219,7 @@ Status edit_map(ClusterMap& map, const MapChange& change) {
       std::erase(map.full_nodes, change.node);
       break;
     case MapChangeKind::ReportConverted:
-      record_conversion(map, change.shard);
+      std::erase(map.unconverted_shards, change.shard);
       break;
     case MapChangeKind::ReportVersion:
       record_version_report(map, change.node);
@@ -346,13 +338,6 @@ Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
     balance_leaders(map);
   }
   return {};
-}
-
-Status check_split_version(const ClusterMap& map) {
-  return map.cluster_version >= 4 && map.unconverted_shards.empty()
-             ? Status{}
-             : Status{ErrorCode::InvalidArgument,
-                      "a split needs a complete upgrade; see `tandemkv status`"};
 }
 
 // Beyond a third of the nodes the cause is more likely an outage than a loss, and a repair would

@@ -64,9 +64,6 @@ inline constexpr KeyHash min_shard_hash_count = 1 << 16;
 Status apply_map_changes(ClusterMap& map, const std::vector<MapChange>& changes,
                          const Settings& settings);
 
-// Fails while an upgrade prevents all splits.
-Status check_split_version(const ClusterMap& map);
-
 // False if a report that node is lost would be ignored.
 bool can_report_lost(const ClusterMap& map, NodeId node);
 

@@ -41,7 +41,7 @@ void write_deadline(OperationContext& context, std::int64_t deadline_ms) {
 }
 
 void write_time_to_live(OperationContext& context) {
-  if (!needs_cluster_time(*context.operation, context.defers_key_deadlines)) {
+  if (!needs_cluster_time(*context.operation)) {
     write_deadline(context, make_unassigned_deadline(context.operation->integer));
     return;
   }

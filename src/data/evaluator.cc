@@ -37,7 +37,6 @@ void Evaluator::begin_request(const EvaluationInput& input, const PendingVersion
   context_.totals = {};
   context_.time_ms = std::max(input.time_ms, removal_deadline);
   context_.is_replay = input.is_replay;
-  context_.defers_key_deadlines = input.defers_key_deadlines;
   context_.pending_additions = input.pending_additions;
   context_.additions.clear_contents();
   if (!context_.nodes.is_empty()) [[unlikely]] {

@@ -19,7 +19,6 @@ struct EvaluationInput {
   // See OperationContext.
   std::int64_t time_ms = 0;
   bool is_replay = false;
-  bool defers_key_deadlines = false;
   const PendingAdditions* pending_additions = nullptr;
 };
 

@@ -86,7 +86,6 @@ struct OperationContext {
   // F2: a replay fails at no limit on cells that the result does not depend on, since its first
   // execution may have found fewer of them.
   bool is_replay = false;
-  bool defers_key_deadlines = false;  // X8: it leaves those of idempotency keys unassigned.
   const PendingAdditions* pending_additions = nullptr;  // T11. Null stands for none.
   ByteBuffer additions;                                 // See Evaluation.
 

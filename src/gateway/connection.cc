@@ -523,8 +523,8 @@ Task<Reply> Connection::await_resolution(ProcedureContext& context) {
   co_return reply;
 }
 
-// A flush conflicts with every write that precedes it. Below cluster version 4, and without a
-// fence_round, nothing else stops those.
+// A flush conflicts with every write that precedes it. Without a fence_round, nothing else stops
+// those.
 void Connection::flush_writes() {
   const std::optional<SessionId> session =
       plans_.front().is_import ? std::nullopt

@@ -67,8 +67,7 @@ std::size_t get_push_batch_size(const Command& command) {
   const auto is_small = [](std::string_view element) {
     return element.size() + max_varint_bytes <= max_value_bytes / max_pushed_element_count;
   };
-  return command.is_nested && command.environment.client.has_cluster_version(4) &&
-                 std::ranges::all_of(command.arguments.subspan(2), is_small)
+  return command.is_nested && std::ranges::all_of(command.arguments.subspan(2), is_small)
              ? max_pushed_element_count
              : 1;
 }

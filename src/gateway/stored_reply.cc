@@ -152,8 +152,7 @@ Request make_claim(const Plan& plan, std::string_view reply, bool has_failed) {
   for (const IdempotencyKey& key : keys) {
     const std::string record = make_idempotency_record_key(key.key);
     claim.set_field(record, outcome_field, outcome).set_expiry(record, key.time_to_live);
-    // A gateway of release 0.3.3 looks for the reply only under the first key.
-    if (&key == keys.data() || &key == result_key) {
+    if (&key == result_key) {
       claim.set_field(record, make_reply_field(plan.protocol, fingerprint.as_sent), reply);
       if (key_list) {
         claim.set_field(record, key_list_field, *key_list);

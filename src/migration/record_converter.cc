@@ -51,8 +51,8 @@ bool RecordConverter::prepare_conversion(const Replica& replica) {
     return false;
   }
   const bool is_stored = replica.get_state().get_checkpoint_index() >= *conversion.last_index;
-  if (!is_stored && std::ranges::count(node_.get_cluster_map().list_awaited_conversions(),
-                                       replica.get_shard()) > 0) {
+  if (!is_stored &&
+      std::ranges::count(node_.get_cluster_map().unconverted_shards, replica.get_shard()) > 0) {
     node_.get_worker().request_checkpoint();
   }
   return is_stored;

@@ -11,11 +11,6 @@
 #include "common/keys.h"
 
 namespace tandemkv {
-namespace {
-
-constexpr ClusterVersion first_splitting_version = 4;
-
-}  // namespace
 
 void InboundConnections::handle_open(ConnectionId connection) {
   connections_.add_value(connection).rights = transport_.get_rights(connection);
@@ -79,28 +74,6 @@ void InboundConnections::follow_cluster_version() {
   }
 }
 
-std::size_t InboundConnections::count_unsplittable_clients() {
-  return std::ranges::count_if(connections_.list_connections(), [&](ConnectionId connection) {
-    const Connection& state = *connections_.find_value(connection);
-    return state.has_hello && state.peer == NodeId::None &&
-           state.max_cluster_version < first_splitting_version;
-  });
-}
-
-// SP8. Such a program could not reach a moved key, and its scans and backups would omit the child.
-bool InboundConnections::check_split_support(ConnectionId connection,
-                                             ClusterVersion max_cluster_version) {
-  if (max_cluster_version >= first_splitting_version ||
-      worker_.get_replica_set().count_known_shard_ids() == config_.shard_count + 1) {
-    return true;
-  }
-  transport_.send_message(
-      connection, Refusal{ErrorCode::InvalidArgument,
-                          "a shard of the cluster has been split, which the connecting program "
-                          "does not support; upgrade that program to release 0.4.0 or later"});
-  return false;
-}
-
 Status InboundConnections::check_hello(const Hello& hello, Rights rights) const {
   constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
   const bool is_link = hello.sender != NodeId::None;
@@ -108,10 +81,11 @@ Status InboundConnections::check_hello(const Hello& hello, Rights rights) const 
     return make_error(ErrorCode::Unauthorized, "the credentials do not permit this connection");
   }
   if (hello.max_cluster_version < min_cluster_version) {
-    return make_error(invalid,
-                      "the connecting program has feature level {}, and this node needs at least "
-                      "{}; upgrade that program to release 0.3.3 or later",
-                      hello.max_cluster_version, min_cluster_version);
+    return make_error(
+        invalid,
+        "this node needs cluster version {}, and the connecting program supports only {}; upgrade "
+        "that program, and the nodes of a release before 0.4.0 all at once (docs/upgrade.md)",
+        min_cluster_version, hello.max_cluster_version);
   }
   if (!is_link && hello.target == NodeId::None) {
     return {};
@@ -221,9 +195,6 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
     transport_.send_message(connection, Refusal{status.code, status.message});
     return false;
   }
-  if (!check_split_support(connection, hello.max_cluster_version)) {
-    return false;
-  }
   if (hello.target == NodeId::None) {
     return send_description(connection, state);
   }
@@ -262,10 +233,6 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
 bool InboundConnections::handle_client_frame(ConnectionId connection, Connection& state,
                                              std::string_view payload) {
   const auto type = get_frame_type<MessageType>(payload);
-  if (state.max_cluster_version < first_splitting_version &&
-      !check_split_support(connection, state.max_cluster_version)) [[unlikely]] {
-    return false;
-  }
   if (!state.is_admitted && (type == ClientRequest::type || type == ShardLookup::type) &&
       !admit_client(connection, state)) {
     return false;

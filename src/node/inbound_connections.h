@@ -43,8 +43,6 @@ class InboundConnections final : public TransportHandler, public PeerFrameHandle
     admin_close_handler_ = std::move(close_handler);
   }
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.get_size(); }
-  // SP8: the connected clients whose programs cannot follow a split.
-  [[nodiscard]] std::size_t count_unsplittable_clients();
   // J2: closes the links of nodes that lack the new cluster version, and tells it to the clients.
   void follow_cluster_version();
 
@@ -78,7 +76,6 @@ class InboundConnections final : public TransportHandler, public PeerFrameHandle
   // These return false if the frame is malformed or not allowed.
   bool handle_hello(ConnectionId connection, Connection& state, std::string_view payload);
   bool check_cluster_id(ConnectionId connection, const Hello& hello);
-  bool check_split_support(ConnectionId connection, ClusterVersion max_cluster_version);
   bool send_description(ConnectionId connection, Connection& state);
   bool admit_client(ConnectionId connection, Connection& state);
   bool handle_client_frame(ConnectionId connection, Connection& state, std::string_view payload);

@@ -108,7 +108,7 @@ Status Node::recover_state(const Worker::UsageListener& follow_usage) {
     return make_placement_error();
   }
   ClusterMap stored_map = map ? decode_trusted<ClusterMap>(*map) : map_;
-  const bool is_map_upgraded = list_unconverted_shards(metadata.version, stored_map);
+  const bool is_map_upgraded = map && upgrade_stored_map(metadata.version, stored_map);
   map_follower_.follow_map(std::move(stored_map));
   const std::uint32_t stored_version = std::exchange(metadata.version, data_format_version);
   const Result<WalRecovery> recovery = worker_.recover_replicas(metadata, follow_usage);

@@ -121,9 +121,7 @@ void PeerLinks::forget_outbound(Link& link) {
   link.is_heard_by_peer = false;
 }
 
-bool PeerLinks::sends_on_inbound(NodeId sender, NodeId receiver) const {
-  return sender > receiver && map_.cluster_version >= 4;
-}
+bool PeerLinks::sends_on_inbound(NodeId sender, NodeId receiver) { return sender > receiver; }
 
 // Frames may overtake those on the other connection, which the protocol tolerates, except that a
 // vote must follow its sender's settings.
@@ -220,12 +218,6 @@ void PeerLinks::update_liveness(NodeId node, Link& link) {
                                  std::min(link.min_round_trip, settings_.failure_timeout));
     ++change_count_;
     handle_change_(node);
-  } else if (is_alive && link.state.connection == link.outbound &&
-             sends_on_inbound(node_id_, node) && link.window.get_queued_bytes() == 0) {
-    // The cluster version has risen. The reset would drop the window's queued frames.
-    choose_connection(node, link);
-    link.window.reset_connection(link.state.connection,
-                                 std::min(link.min_round_trip, settings_.failure_timeout));
   }
 }
 

@@ -186,7 +186,7 @@ class PeerLinks final : public PeerChannel, public TransportHandler {
   [[nodiscard]] bool has_recent_heartbeat(const Link& link) const;
   [[nodiscard]] static bool is_outbound_input_current(const Link& link);
   // While their link is up.
-  [[nodiscard]] bool sends_on_inbound(NodeId sender, NodeId receiver) const;
+  [[nodiscard]] static bool sends_on_inbound(NodeId sender, NodeId receiver);
   [[nodiscard]] bool is_recent(Instant time) const;
 
   const NodeId node_id_;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/instrumentation.h"
-#include "raft/legacy_entries.h"
 
 namespace tandemkv {
 namespace {
@@ -321,11 +320,7 @@ bool Election::send_missing_entries(NodeId candidate, const VoteRequest& request
     return false;
   }
   while (index < log.get_last_index()) {
-    EntryRun run = log.get_run(index + 1, log.get_last_index(), index);
-    std::string legacy_entries;
-    if (!environment_.has_cluster_version(4)) {
-      run.entries = legacy_entries = make_legacy_run(run.entries);
-    }
+    const EntryRun run = log.get_run(index + 1, log.get_last_index(), index);
     environment_.peers.send_message(peer, MissingEntries{request.shard, run});
   }
   return true;

@@ -5,7 +5,6 @@
 
 #include "common/check.h"
 #include "common/instrumentation.h"
-#include "raft/legacy_entries.h"
 
 namespace tandemkv {
 namespace {
@@ -14,21 +13,6 @@ namespace {
 // of its loop, in steps of 0.15 ms (journal/network/catch-up-slices.md).
 constexpr LogIndex min_backlog_entries = 4096;
 constexpr LogIndex slice_entries_per_millisecond = 256;
-
-// Calls send_append with append in the form that every node of the cluster reads.
-void send_compatible_append(const RaftEnvironment& environment, const Append& append,
-                            const auto& send_append) {
-  if (environment.has_cluster_version(4)) [[likely]] {
-    send_append(append);
-    return;
-  }
-  const std::string entries = make_legacy_run(append.run.entries);
-  const std::string pending_view = make_legacy_entry(append.pending_view);
-  Append legacy_append = append;
-  legacy_append.run.entries = entries;
-  legacy_append.pending_view = pending_view;
-  send_append(legacy_append);
-}
 
 }  // namespace
 
@@ -83,14 +67,12 @@ void FollowerLink::send_header(Append& header, bool needs_reply) {
   const LogIndex sent_index =
       std::min(next_index_ - 1, overtakes_run ? previous_run_end_ : next_index_);
   header.run = {.previous = log_->get_position(sent_index)};
-  send_compatible_append(*environment_, header, [&](const Append& append) {
-    if (needs_reply) {
-      environment_->peers.send_message(peer, append);
-      is_reply_awaited_ = true;
-    } else {
-      environment_->peers.send_within(peer, environment_->settings.batch_window, append);
-    }
-  });
+  if (needs_reply) {
+    environment_->peers.send_message(peer, header);
+    is_reply_awaited_ = true;
+  } else {
+    environment_->peers.send_within(peer, environment_->settings.batch_window, header);
+  }
   sent_commit_index_ = std::min(header.commit_index, sent_index);
   contact_time_ = needs_reply ? environment_->clock.get_time() : contact_time_;
 }
@@ -166,13 +148,9 @@ void FollowerLink::send_run(const PeerState& peer, Append& header, LogIndex last
   // An Append that waits in the window would arrive after later sequences.
   const bool is_whole = peer.window->can_send_whole(header.shard, header.run.entries.size());
   header.sequence = is_whole ? peer.stream->add_append(header, last_index) : 0;
-  // Legacy entries and those from the WAL are not in the log. The latter may have to wait for the
-  // shard's turn.
-  if (is_whole || next_index_ <= log_->get_base_index() || !environment_->has_cluster_version(4))
-      [[likely]] {
-    send_compatible_append(*environment_, header, [&](const Append& append) {
-      peer.window->send_message(header.shard, append, header.run.entries.size());
-    });
+  // Entries from the WAL are not in the log, and may have to wait for the shard's turn.
+  if (is_whole || next_index_ <= log_->get_base_index()) [[likely]] {
+    peer.window->send_message(header.shard, header, header.run.entries.size());
   } else {
     peer.window->send_in_fragments(header, log_->share_run(next_index_, last_index));
   }

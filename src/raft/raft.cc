@@ -4,8 +4,6 @@
 
 #include "common/check.h"
 #include "common/instrumentation.h"
-#include "raft/entry_checksum.h"
-#include "raft/legacy_entries.h"
 
 namespace tandemkv {
 
@@ -127,20 +125,11 @@ RaftEvents Raft::handle_leader_contact(NodeId sender, Term term) {
   return events;
 }
 
-// L4. A sender with cluster version 4 has announced it on the link before its first checksum. One
-// that has yet to learn that version is refused, without an alarm, and repeats its entries.
 MergeResult Raft::receive_run(NodeId sender, EntryRun run, LogIndex& commit_index) {
-  std::string converted_entries;
-  if (!environment_.has_cluster_version(4)) [[unlikely]] {
-    convert_legacy_run(state_.get_shard(), run, converted_entries);
-  }
-  const std::string_view received_entries = run.entries;
   const MergeResult result = state_.merge_run(run);
   if (result.bad_index != 0) [[unlikely]] {
     COVER_BRANCH("L4_entry_refused");
-    if (!is_legacy_run(received_entries)) {
-      state_.report_bad_entry(result.bad_index, fmt::format("a message from node {}", sender));
-    }
+    state_.report_bad_entry(result.bad_index, fmt::format("a message from node {}", sender));
   }
   // Entries beyond the run may be left from an earlier term.
   commit_index = std::min(commit_index, result.last_index.value_or(0));
@@ -187,14 +176,10 @@ RaftEvents Raft::handle_message(NodeId sender, const Append& message, bool has_c
     reply.index = find_retry_index(reply.mismatch_index);
   }
   if (!message.pending_view.empty()) [[unlikely]] {
-    if (std::optional<View> view =
-            verify_view_entry(message.shard, message.pending_view,
-                              /*accepts_legacy=*/!environment_.has_cluster_version(4))) {
+    if (std::optional<View> view = verify_view_entry(message.shard, message.pending_view)) {
       state_.record_announced_view(std::move(*view));
     } else {
-      if (has_entry_checksum(message.pending_view)) {
-        state_.report_bad_entry(message.view_index, fmt::format("a message from node {}", sender));
-      }
+      state_.report_bad_entry(message.view_index, fmt::format("a message from node {}", sender));
       reply.view_index = 0;  // V10: the reply must not count as one that follows this view.
       reply.bad_index = message.view_index;
     }

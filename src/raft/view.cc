@@ -24,11 +24,10 @@ View decode_view_entry(std::string_view entry) {
   return decode_trusted<View>(get_encoded_view(entry));
 }
 
-std::optional<View> verify_view_entry(ShardId shard, std::string_view entry, bool accepts_legacy) {
+std::optional<View> verify_view_entry(ShardId shard, std::string_view entry) {
   View view;
   return decode_fields(get_encoded_view(entry), view) &&
-                 (is_entry_intact(shard, view.position, entry) ||
-                  (accepts_legacy && !has_entry_checksum(entry)))
+                 is_entry_intact(shard, view.position, entry)
              ? std::optional(std::move(view))
              : std::nullopt;
 }

@@ -60,6 +60,6 @@ struct View {
 std::string encode_view_entry(const View& view);
 View decode_view_entry(std::string_view entry);
 // For an entry that comes without its position. Returns nothing if it is bad (L4).
-std::optional<View> verify_view_entry(ShardId shard, std::string_view entry, bool accepts_legacy);
+std::optional<View> verify_view_entry(ShardId shard, std::string_view entry);
 
 }  // namespace tandemkv

@@ -8,7 +8,6 @@ namespace tandemkv {
 
 bool LoggedCuts::is_enabled() const {
   return environment_.settings.cut_interval > Duration::zero() &&
-         environment_.has_cluster_version(4) &&
          environment_.shards.has_data_shard(raft_.get_shard());
 }
 

@@ -71,9 +71,8 @@ Status RoleChanges::append_change(const RoleChange& change) {
 
 void RoleChanges::change_role(const RoleChange* change, Callback callback) {
   Status status;
-  if (!environment_.has_cluster_version(4) || !leader_.is_serving()) {
-    status = make_error(ErrorCode::Unavailable, "does not serve shard {} at cluster version 4",
-                        raft_.get_shard());
+  if (!leader_.is_serving()) {
+    status = make_error(ErrorCode::Unavailable, "does not serve shard {}", raft_.get_shard());
   } else if (replies_.size() >= max_held_role_replies) {
     status = make_error(ErrorCode::Overloaded, "shard {} does not commit", raft_.get_shard());
   } else if (change != nullptr) {

@@ -45,7 +45,7 @@ ShardLeader::~ShardLeader() = default;
 
 // L3. The entry precedes the first view, so it has committed when the leader serves.
 void ShardLeader::log_own_boot_id() {
-  if (!has_logged_boot_id_ && environment_.has_cluster_version(4)) {
+  if (!has_logged_boot_id_) {
     has_logged_boot_id_ = true;
     const TermLeader leader{leader_.get_term(), environment_.peers.get_own_state().boot_id};
     executor_.append_entry({.kind = EntryKind::TermLeader, .detail = encode_to_string(leader)});
@@ -279,7 +279,6 @@ void ShardLeader::run_timers() {
   queues_.wake_commit_queue(raft_.get_commit_index());  // See Executor::expire_record.
   run_ready_waiters();
   if (leader_.is_serving() && !leader_.is_paused()) {
-    log_own_boot_id();  // The cluster version may have risen in this term.
     log_unlogged_mismatch();
     if (rules_.has_lost_split()) [[unlikely]] {
       repeat_lost_split();
@@ -317,12 +316,9 @@ void ShardLeader::pause_writes(Duration duration) {
 Status ShardLeader::append_split(KeyHash first_hash) {
   const ShardId shard = raft_.get_shard();
   const ShardTable& shards = environment_.shards;
-  if (!environment_.has_cluster_version(4) || shards.get_hash_shard(first_hash) != shard ||
-      shards.get_range(shard).first == first_hash) {
-    return make_error(
-        ErrorCode::InvalidArgument,
-        "a split needs cluster version 4, and first_hash={} must be in shard {}, but not its first",
-        first_hash, shard);
+  if (shards.get_hash_shard(first_hash) != shard || shards.get_range(shard).first == first_hash) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "first_hash={} must be in shard {}, but not its first", first_hash, shard);
   }
   if (rules_.has_lost_split()) {
     return make_error(ErrorCode::Conflict, "shard {} must first repeat an earlier split", shard);
@@ -403,8 +399,7 @@ void ShardLeader::append_hash_mismatch(const HashMismatch& mismatch) {
 // A conflict from before cluster version 4 is known only to some replicas.
 void ShardLeader::log_unlogged_mismatch() {
   const HashMismatch& logged = get_latest().get_hash_mismatch();
-  if (raft_.has_unlogged_mismatch() && !logged.is_set() && environment_.has_cluster_version(4))
-      [[unlikely]] {
+  if (raft_.has_unlogged_mismatch() && !logged.is_set()) [[unlikely]] {
     HashMismatch mismatch = executor_.get_hash_mismatch();
     mismatch.marker_index = raft_.get_log().get_last_index();
     append_hash_mismatch(mismatch);

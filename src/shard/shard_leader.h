@@ -57,7 +57,7 @@ class ShardLeader {
   // the RaftLeader is destroyed.
   void interrupt_requests();
 
-  // For the cuts of the previous release: holds every request that would append an entry. A
+  // Only for tests: holds every request that would append an entry. A
   // duration of 0 resumes.
   void pause_writes(Duration duration);
   // A marker that belongs to no cut.
@@ -68,7 +68,7 @@ class ShardLeader {
   void advance_epoch(Epoch highest_epoch) {
     cuts_.mark_cuts(logged_cuts_.choose_epoch(highest_epoch));
   }
-  // Replaces the shard's mismatch. Precondition: the leader serves, at cluster version 4.
+  // Replaces the shard's mismatch. Precondition: the leader serves.
   void append_hash_mismatch(const HashMismatch& mismatch);
 
   // SP3: gives the hashes from first_hash on to a child. Returns Conflict if a later call may

@@ -53,8 +53,7 @@ inline constexpr std::array slow_reason_names = {"none",
 
 struct FastPathInput {
   std::span<const Operation> operations;
-  std::size_t request_bytes = 0;      // Of the encoded operations.
-  bool defers_key_deadlines = false;  // X8: from cluster version 4 on.
+  std::size_t request_bytes = 0;  // Of the encoded operations.
 
   // Only the leader knows the other fields, and their defaults exclude nothing.
   LogIndex commit_index = 0;
@@ -88,7 +87,7 @@ inline SlowReason find_slow_reason(const FastPathInput& input) {
     return SlowReason::Capacity;
   }
   // A witness cannot confirm its clock, so no replay may depend on the time (X5).
-  if (input.depends_on_time || needs_cluster_time(input.operations, input.defers_key_deadlines)) {
+  if (input.depends_on_time || needs_cluster_time(input.operations)) {
     return SlowReason::Time;
   }
   return SlowReason::None;

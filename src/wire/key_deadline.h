@@ -35,19 +35,18 @@ constexpr std::int64_t make_assigned_deadline(std::int64_t time_ms, std::int64_t
 }
 
 // True if the effect or the result of operation needs the cluster time, whichever deadline its
-// record has. defers_key_deadlines is true from cluster version 4 on.
-inline bool needs_cluster_time(const Operation& operation, bool defers_key_deadlines) {
+// record has.
+inline bool needs_cluster_time(const Operation& operation) {
   if (operation.kind == OperationKind::ExpireAfter) {
-    return !defers_key_deadlines || !is_idempotency_record(operation.key);
+    return !is_idempotency_record(operation.key);
   }
   return get_traits(operation.kind).has_flag(OperationTraits::UsesTime) ||
          (operation.kind == OperationKind::GetExpiry && is_idempotency_record(operation.key));
 }
 
-inline bool needs_cluster_time(std::span<const Operation> operations, bool defers_key_deadlines) {
-  return std::ranges::any_of(operations, [&](const Operation& operation) {
-    return needs_cluster_time(operation, defers_key_deadlines);
-  });
+inline bool needs_cluster_time(std::span<const Operation> operations) {
+  return std::ranges::any_of(
+      operations, [&](const Operation& operation) { return needs_cluster_time(operation); });
 }
 
 }  // namespace tandemkv

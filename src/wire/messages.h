@@ -178,9 +178,7 @@ struct ShardInfo {
   std::int64_t client_expiry_us = Settings().client_expiry.count();
   bool has_strong_only_fields = false;
   std::uint32_t leaderless_ms = 0;  // H6: for how long the sender's replica has known no leader.
-  // Only clients of the previous release read these two, and need them for transactions.
-  std::uint32_t feature_level = min_cluster_version;
-  std::uint32_t sender_feature_level = min_cluster_version;
+  std::uint32_t unused_level = 3;   // Encoded twice.
   ClusterVersion cluster_version = min_cluster_version;  // Of the sender's map.
   TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
   std::string_view advice;     // What an operator may have to do before the shard serves, or empty.
@@ -194,7 +192,7 @@ struct ShardInfo {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
           self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields,
-          self.leaderless_ms, self.feature_level, self.sender_feature_level);
+          self.leaderless_ms, self.unused_level, self.unused_level);
     visit.visit_added(self.cluster_version);
     visit.visit_added(self.recent_leaders);
     visit.visit_added(self.advice);
@@ -229,8 +227,7 @@ enum class RequestKind : std::uint8_t {
   // For transactions[0] (T1): as for StrongWrite. Outcome Ok is a yes. id is the prepare's own.
   // With further transactions, the items are the ids of all parts, on distinct shards (T4, T6).
   Prepare = 9,
-  // For transactions[0] (T2): Committed once no failover can restore its lock. After an abort,
-  // is_contended tells a client of release 0.3.3 that the lock has blocked a request. An abort with
+  // For transactions[0] (T2): Committed once no failover can restore its lock. An abort with
   // part_outcomes stores that failure under the lock's idempotency key (I7).
   CommitTransaction = 10,
   AbortTransaction = 11,
@@ -246,9 +243,9 @@ enum class RequestKind : std::uint8_t {
   Subscribe = 15,
   // T10: no shard may cancel id for the next max_lock_wait_ms. There is no reply.
   DeferCancellation = 16,
-  // R11: Committed once a fence entry that follows the request's arrival has committed. Invalid
-  // below cluster version 4. operations is the client's number of splits. If the shard has split
-  // since, the result has the split hashes (SP9).
+  // R11: Committed once a fence entry that follows the request's arrival has committed. operations
+  // is the client's number of splits. If the shard has split since, the result has the split hashes
+  // (SP9).
   Fence = 17,
   // X9: TimeAnswer. Only a client that has got an anchor sends it.
   ReadTime = 18,
@@ -291,7 +288,7 @@ inline Epoch get_max_untrusted_epoch(std::int64_t wall_time_ms) {
       std::max(wall_time_ms - (std::int64_t{1} << 39), std::int64_t{1} << 40));
 }
 
-// What a Cancel does with an id that has no entry. The last two need cluster version 4.
+// What a Cancel does with an id that has no entry.
 enum class CancelMode : std::uint8_t {
   Bar,      // R5, T4: the id never executes.
   Inquire,  // T12: the answer awaits the part's vote if that part waits for a lock.
@@ -339,15 +336,14 @@ struct ClientRequest {
   std::uint32_t max_lock_wait_ms = 0;
   // T10: the client repeats this DeferCancellation every deferral_renewal_interval.
   bool is_renewed = false;
-  // G4: the lease of a part's transaction, from a client of release 0.3.3.
-  std::int64_t lease_id = 0;
+  std::int64_t unused_lease_id = 0;  // A witness record of 0.3.3 can have one.
   // R10: one more than a commit index that the client knew when it sent this attempt, so a fence
   // that is requested afterwards has at least this index. 0 if no fence applies to the attempt.
   LogIndex fence_bound = 0;
   // X9, only for the causal kinds: an upper bound of the cluster time at the submission, or 0.
   std::int64_t time_bound_ms = 0;
   MachineId machine_id = MachineId::Unknown;  // Whose clock has measured that bound.
-  std::uint32_t checksum = 0;  // S7: of a strong write or prepare from version 4 on, or else 0.
+  std::uint32_t checksum = 0;                 // S7: of a strong write or prepare, or else 0.
   // T7: the cluster time at which a part's transaction was first attempted, or 0. It only orders
   // waits, so a wrong clock changes no answer.
   std::int64_t start_time_us = 0;
@@ -382,14 +378,14 @@ struct ClientRequest {
                            self.leading_operation_count != 0;
     const bool has_fence_bound =
         self.fence_bound != 0 || self.checksum != 0 || has_order || self.time_bound_ms != 0;
-    const bool has_lease_fields = self.is_renewed || self.lease_id != 0 || has_fence_bound;
+    const bool has_lease_fields = self.is_renewed || self.unused_lease_id != 0 || has_fence_bound;
     const bool has_outcomes = self.collects_outcomes || !self.part_outcomes.empty() ||
                               self.max_lock_wait_ms != 0 || has_lease_fields;
     visit.visit_added_if(self.settings_version_bound != 0 || has_outcomes,
                          self.settings_version_bound);
     visit.visit_added_if(has_outcomes, self.collects_outcomes, self.part_outcomes,
                          self.max_lock_wait_ms);
-    visit.visit_added_if(has_lease_fields, self.is_renewed, self.lease_id);
+    visit.visit_added_if(has_lease_fields, self.is_renewed, self.unused_lease_id);
     visit.visit_added_if(has_fence_bound, self.fence_bound);
     if (is_causal(self.kind)) {
       visit.visit_added_if(self.time_bound_ms != 0, self.time_bound_ms, self.machine_id);
@@ -515,7 +511,7 @@ struct AdminRequest {
   std::uint64_t tag = 0;
   std::string_view command;
   std::string_view arguments;
-  std::string_view payload;  // The bytes of the argument "payload". Needs cluster version 4.
+  std::string_view payload;  // The bytes of the argument "payload".
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.tag, self.command, self.arguments);

@@ -17,7 +17,7 @@ std::uint32_t compute_request_checksum(const ClientRequest& request) {
   std::uint64_t seed = extend_seed(
       add_id(to_integer(request.epoch), request.id),
       {to_integer(request.dependency.term), request.dependency.index, request.watermark,
-       request.fence_bound, static_cast<std::uint64_t>(request.lease_id),
+       request.fence_bound, static_cast<std::uint64_t>(request.unused_lease_id),
        request.is_read_only ? 1U : 0U, request.collects_outcomes ? 1U : 0U,
        request.leading_operation_count, request.participants.size(), request.transactions.size()});
   for (const ShardId participant : request.participants) {

@@ -309,10 +309,7 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, Replica& replica) {
     difference = {describe_conflict(scrub.replies), list_agreed_buckets(scrub.replies),
                   scrub.marker_index};
   }
-  const bool can_log = environment_.has_cluster_version(4);
-  if (can_log) {
-    log_difference(replica, difference, agreed_hash.has_value(), verdict.has_all_members);
-  }
+  log_difference(replica, difference, agreed_hash.has_value(), verdict.has_all_members);
   if (agreed_hash) {
     verdict.agreed_hash = *agreed_hash;
     verdict.verdict_time_ms = environment_.clock.get_wall_time_ms();
@@ -320,9 +317,8 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, Replica& replica) {
     COVER_BRANCH("D4_replicas_conflict");
     spdlog::error("the replicas of shard {} differ, and no version has a majority; see `status`",
                   verdict.shard);
-    verdict.hash_mismatch = can_log ? HashMismatch() : difference;
   }
-  verdict.has_verdict = agreed_hash || verdict.hash_mismatch.is_set();
+  verdict.has_verdict = agreed_hash.has_value();
   if (!verdict.has_verdict) {
     return false;
   }
@@ -330,8 +326,6 @@ bool ScrubCoordinator::choose_verdict(Scrub& scrub, Replica& replica) {
   const auto own_reply = scrub.replies.find(environment_.node_id);
   if (own_reply != scrub.replies.end()) {
     damage_handler_.apply_verdict(replica, verdict, own_reply->second.hash, scrub.marker_index);
-  } else if (!agreed_hash) {
-    replica.get_integrity().apply_unlogged_verdict(verdict.hash_mismatch, false);
   }
   send_requests(scrub);
   return true;

@@ -8,7 +8,7 @@
 
 namespace tandemkv {
 
-// H11: from a leader to its followers, with cluster version 4.
+// H11: from a leader to its followers, with cluster version 5.
 struct SuccessionNotice {
   static constexpr MessageType type = MessageType::SuccessionNotice;
   ShardId shard{};

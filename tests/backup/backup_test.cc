@@ -132,9 +132,6 @@ TEST(BackupTest, RestoresWholeTradesInCausalOrder) {
                   succeeds_with("Saved 208 records"));
     }
   }
-  EXPECT_EQ(run_program({"grep", "pause_writes", source.get_node_directory(NodeId{1}) / "log"})
-                .exit_status,
-            1);
   const TestCluster target({.node_count = 1, .shard_count = 3});
   for (const Backup& backup : backups) {
     ASSERT_THAT(target.run_command({"restore", backup.path, "--overwrite", "--source-cluster",

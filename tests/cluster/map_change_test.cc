@@ -56,7 +56,8 @@ class MapChangeTest : public ::testing::Test {
       const ShardId shard = map.moves.front().shard;
       apply_change({.kind = MapChangeKind::CompleteMove,
                     .shard = shard,
-                    .members = map.placement[to_integer(shard)]});
+                    .members = map.placement[to_integer(shard)],
+                    .map_version = map.get_move_version(shard)});
     }
     return move_count;
   }
@@ -181,7 +182,7 @@ TEST_F(MapChangeTest, RedirectsMoveWhoseTargetIsLost) {
   const std::vector<NodeId> stale_members = map.placement[0];
   apply_change({.kind = MapChangeKind::AddNode, .new_node = make_node(7)});
   apply_change({MapChangeKind::ReportLost, NodeId{6}});
-  apply_change({.kind = MapChangeKind::CompleteMove, .members = stale_members});
+  apply_change({.kind = MapChangeKind::CompleteMove, .members = stale_members, .map_version = 1});
   EXPECT_EQ(complete_all_moves(), 4);
   EXPECT_EQ(count_replicas(map, NodeId{7}), 4);
 }
@@ -212,6 +213,7 @@ TEST_F(MapChangeTest, KeepsSourceAndTargetOfRedirectedMove) {
 
 TEST_F(MapChangeTest, IgnoresCompletionThatWasConfirmedUnderAnotherMap) {
   create_map({.host_count = 5, .shard_count = 1});
+  map.version = 2;
   apply_change({.kind = MapChangeKind::DrainNode, .node = NodeId{1}, .new_node = make_node(6)});
   map.version = 3;
   apply_change(
@@ -222,7 +224,6 @@ TEST_F(MapChangeTest, IgnoresCompletionThatWasConfirmedUnderAnotherMap) {
 
 TEST_F(MapChangeTest, AcceptsCompletionUnlessTheMovesOfItsShardHaveChangedSince) {
   create_map({.host_count = 5, .shard_count = 2});
-  map.cluster_version = 4;
   const auto commit_change = [&](const MapChange& change) {
     apply_change(change);
     ++map.version;

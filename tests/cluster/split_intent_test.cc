@@ -99,7 +99,7 @@ TEST_F(SplitIntentTest, RefusesInvalidSplits) {
                              2 * split_hash - min_shard_hash_count + 1, 3 * split_hash}) {
     EXPECT_THAT(request_split(hash), HasSubstr("on each side")) << "hash=" << hash;
   }
-  map_.cluster_version = 3;
+  map_.unconverted_shards = {ShardId{0}};
   EXPECT_THAT(request_split(), HasSubstr("upgrade"));
   map_ = make_initial_map(make_config({.shard_count = 4096}));
   map_.cluster_version = current_cluster_version;

@@ -156,15 +156,13 @@ TEST(StatusTest, RefusesClientCredentialsAndInvalidCommands) {
 
 TEST(StatusTest, LogsTheKeyOfARequestThatWaited) {
   const TestCluster cluster({.node_count = 1});
-  const auto admin = AdminClient::open_cluster(cluster.get_config());
   Client client = cluster.open_client();
   EXPECT_TRUE(wait_until([&] {
-    for (const char* command : {"prepare_snapshots", "pause_writes"}) {
-      EXPECT_TRUE(
-          (*admin)
-              ->execute_call({NodeId{1}, command, {{"label", "test"}, {"timeout_us", 200000}}})
-              .is_ok());
-    }
+    // The write waits for the end of this lease of 200 ms.
+    EXPECT_TRUE(client.open_session()
+                    .execute_request(Request().permit_reserved_keys().add_operation(
+                        {OperationKind::GetVersion, "guild", {}, "200", 1}))
+                    .is_ok());
     client.open_session().execute_request(Request().set_field("guild", "coins", "1"));
     return run_program({"grep", R"(strong_write waited for .* keys "guild")",
                         cluster.get_node_directory(NodeId{1}) / "log"})

@@ -83,7 +83,6 @@ TEST(EntryChecksumTest, RefusesEntriesWithoutChecksumsAfterChangedBitOfFirstSize
   entries[0] ^= '\x80';
   entries[3] = '\1';  // As in an eighth of all checksums.
   entries[3 + (entry_checksum_flag | 1)] = 129 - 2 - (entry_checksum_flag | 1);
-  ASSERT_TRUE(is_legacy_run(entries));
   EntryRun run = make_checked_run(entries);
 
   EXPECT_EQ(cut_run_at_bad_entry(checksum_shard, run), first_position.index);
@@ -100,7 +99,7 @@ TEST(EntryChecksumTest, ConvertsRunThatSpansRiseToClusterVersion4) {
             encode_to_string(make_checked_entry(0, "old"), make_checked_entry(1, "new")));
 }
 
-TEST(EntryChecksumTest, ConvertsEntriesOfEarlierReleasesInBothDirections) {
+TEST(EntryChecksumTest, ConvertsEntriesOfEarlierReleases) {
   const std::string long_body(124, 'x');  // The checksum adds a byte to its size.
   const std::string legacy_entries = encode_to_string(std::string("\1old"), "\1" + long_body);
   EntryRun run = make_checked_run(legacy_entries);
@@ -110,7 +109,6 @@ TEST(EntryChecksumTest, ConvertsEntriesOfEarlierReleasesInBothDirections) {
 
   EXPECT_EQ(run.entries,
             encode_to_string(make_checked_entry(0, "old"), make_checked_entry(1, long_body)));
-  EXPECT_EQ(make_legacy_run(run.entries), legacy_entries);
 }
 
 }  // namespace

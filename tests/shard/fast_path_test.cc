@@ -34,7 +34,7 @@ TEST(FastPathTest, IsFastOnlyForSmallRequestThatNeedsNoTime) {
       {{.operations = reads}, Capacity},
       {{.request_bytes = max_witness_request_bytes + 1}, Capacity},
       {{.result_bytes = max_fast_result_bytes + 1}, Capacity},
-      {{.operations = expiry, .defers_key_deadlines = true}, Time},
+      {{.operations = expiry}, Time},
   };
   for (std::size_t index = 0; index < cases.size(); ++index) {
     EXPECT_EQ(find_slow_reason(cases[index].first), cases[index].second) << "case " << index;

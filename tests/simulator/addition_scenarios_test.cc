@@ -313,16 +313,6 @@ TEST_F(AdditionScenario, IsFirstRequestOfNewClient) {
       "");
 }
 
-TEST_F(AdditionScenario, IsRefusedBelowClusterVersion4) {
-  options_.cluster_version = min_cluster_version;
-  start_cluster_with("100");
-
-  const Reply reply = execute_request(observer_, make_payment(1));
-
-  EXPECT_EQ(reply.status.code, ErrorCode::InvalidArgument);
-  EXPECT_THAT(reply.status.message, HasSubstr("needs cluster version 4"));
-}
-
 TEST_F(AdditionScenario, KeyedPaymentsIntoTwoRecordsReachHalfOfTheRateIntoOne) {
   options_.shard_count = 8;
   start_cluster();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulator/scenario_fixture.h"
+#include "worker/succession_planner.h"
 
 namespace tandemkv::simulator {
 namespace {
@@ -56,29 +57,6 @@ TEST_F(ClusterVersionScenario, RisesOnceEveryNodeHasReportedIt) {
   EXPECT_THAT(get_map(1).list_outdated_nodes(), ElementsAre(NodeId{3}));
 
   get_node(3).start_process();
-  wait_for_current_version();
-}
-
-TEST_F(ClusterVersionScenario, WaitsForConversionOfEveryShard) {
-  options_.has_admin_service = true;
-  options_.shard_count = 2;
-  start_nodes();
-  for (SimulatedNode& node : cluster_->get_nodes()) {
-    wait_until("the node has joined", [&] { return node.get_node().has_cluster(); });
-  }
-  for (SimulatedNode& node : cluster_->get_nodes()) {
-    // As in a cluster of release 0.1. The simulated creation needs the list.
-    const_cast<ClusterMap&>(node.get_node().get_cluster_map()).founding_disks.clear();
-    node.get_map_controller().is_shard_converted = [](ShardId shard) {
-      return shard == second_shard;
-    };
-  }
-  run_for(5s);
-  EXPECT_THAT(list_versions(), Each(min_cluster_version));
-  EXPECT_THAT(get_map(1).list_outdated_nodes(), ElementsAre());
-  EXPECT_THAT(get_map(1).list_unsearched_shards(), ElementsAre(first_shard));
-
-  get_node(2).get_map_controller().is_shard_converted = [](ShardId) { return true; };
   wait_for_current_version();
 }
 
@@ -170,8 +148,34 @@ TEST_F(ClusterVersionScenario, RefusesClientOfEarlierRelease) {
                                       make_get(Consistency::Strong, "item"));
 
   EXPECT_EQ(reply.status.code, ErrorCode::InvalidArgument);
-  EXPECT_THAT(reply.status.message, testing::HasSubstr("upgrade that program to release 0.3.3"));
+  EXPECT_THAT(reply.status.message, testing::HasSubstr("supports only 3; upgrade that program"));
   is_node_old_ = false;
+}
+
+TEST_F(ClusterVersionScenario, ClientRefusesNodeOfEarlierRelease) {
+  start_cluster();
+  rewrite_messages<ShardInfo>([this](ShardInfo& info) {
+    info.cluster_version = min_cluster_version - 1;
+    return is_node_old_;
+  });
+  SimulatedClient& client = cluster_->create_client({});
+  const Reply reply = execute_request({&client, client.open_unrecorded_session()},
+                                      make_get(Consistency::Strong, "item"));
+
+  EXPECT_THAT(reply.status.message, testing::HasSubstr("is below cluster version 4"));
+  is_node_old_ = false;
+}
+
+TEST_F(ClusterVersionScenario, SendsNoOrderOfSuccessionBeforeRise) {
+  start_cluster();
+  const auto notice_count =
+      count_messages<SuccessionNotice>([](const Envelope&, const auto&) { return true; });
+  get_followers().front()->stop_process(Failure::ProcessCrash);
+  run_for(5s);
+  EXPECT_EQ(*notice_count, 0);
+
+  cluster_->raise_cluster_version();
+  wait_until("the leader announces its successors", [&] { return *notice_count > 0; });
 }
 
 // No running node has ever heard from the first one.

@@ -19,6 +19,13 @@ void record_disputed_entries(SimulatedNode& node) {
   ASSERT_TRUE(integrity.has_disputed_entries());
 }
 
+// As after a start on a disk of 0.3.3, which has not logged its conflicts.
+void add_unlogged_conflict(SimulatedNode& node) {
+  Replica& replica = *node.find_replica(first_shard);
+  replica.get_integrity().apply_unlogged_verdict(HashMismatch(replica.get_hash_mismatch()),
+                                                 /*has_all_members=*/false);
+}
+
 TEST_F(DamageScenario, LeaderRedirectsUnreadableRecordAndIsRebuiltInOneShard) {
   options_.shard_count = 2;
   start_with_cold_record();
@@ -460,36 +467,9 @@ TEST_F(DamageScenario, TwoReplicasThatDifferAnswerNothingUntilThirdReturns) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
-// From cluster version 4 on, the conflict does not end for an outvoted replica.
-TEST_F(DamageScenario, OutvotedLeaderAnswersNothingBeforeItHasItsOwnVerdict) {
-  options_.cluster_version = 3;
-  options_.settings.scrub_interval = 1s;
-  start_with_cold_record();
-  SimulatedNode& leader = wait_for_leader();
-  SimulatedNode& follower = *get_followers().front();
-  restrict_elections(&leader);
-  follower.stop_process(Failure::ProcessCrash);
-  leader.get_storage().lose_key(get_owner_key(leader));
-  wait_until("the scrub has ended", [&] { return has_conflict(leader); });
-  leader.get_storage().set_extra_latency(DiskOperation::WalWrite, 20ms);
-  follower.start_process();
-  // The writes keep a batch of the WAL open, behind whose sync the leader's verdict waits.
-  SimulatedClient& client = *open_idle_session().client;
-  for (int step = 0; step < 10'000 && has_conflict(leader); ++step) {
-    submit_request({&client, client.open_session()},
-                   Request(Causal).set_field(fmt::format("~other{}", step), "f", "v"));
-    run_for(2ms);
-  }
-
-  EXPECT_EQ(get_condition(leader), CellCondition::Diverged);
-  get_network().end_faults();
-  EXPECT_EQ(read_value("owner"), "player:42");
-}
-
 // The third replica gets the write from a log that may have had the defect of the leader's cells,
 // since entries have no checksum before cluster version 4.
 TEST_F(DamageScenario, ReplicaThatCatchesUpDuringConflictOutvotesNoOther) {
-  options_.cluster_version = 3;
   options_.settings.scrub_interval = 1s;
   start_cluster();
   const std::array nodes{get_followers().front(), &wait_for_leader()};
@@ -502,12 +482,13 @@ TEST_F(DamageScenario, ReplicaThatCatchesUpDuringConflictOutvotesNoOther) {
   wait_until("it leads", [&] { return nodes[0]->is_serving(first_shard); });
   nodes[1]->get_storage().lose_key(get_owner_key(*nodes[1]));
   wait_until("the scrub has ended", [&] { return has_conflict(*nodes[0]); });
+  add_unlogged_conflict(*nodes[0]);
   const FilterId scrubs = filter_messages<ScrubRequest>(
       FilterAction::Drop, [](const Envelope&, const auto&) { return true; });
   third.start_process();
   run_for(1s);
   restart_node(third);
-  EXPECT_TRUE(third.find_replica(first_shard)->get_hash_mismatch().may_differ("~"));
+  EXPECT_TRUE(third.get_raft_state(first_shard).has_unlogged_mismatch());
   get_network().remove_filter(scrubs);
   get_network().remove_filter(votes);
   run_for(30s);
@@ -578,11 +559,9 @@ TEST_F(DamageScenario, ReplicasThatDifferBesideSnapshotServeTheRecordsOnWhichThe
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
-// The parameter is the cluster version. A conflict has a log entry only from version 4 on.
-class ConflictScenario : public DamageScenario, public testing::WithParamInterface<std::uint32_t> {
+// The parameter tells whether the leader also has the conflict as an earlier release stored it.
+class ConflictScenario : public DamageScenario, public testing::WithParamInterface<bool> {
  protected:
-  ConflictScenario() { options_.cluster_version = GetParam(); }
-
   // Returns the follower that alone lacks "owner". The other one is a copy of the leader.
   SimulatedNode& start_with_conflict() {
     start_with_cold_record();
@@ -594,6 +573,9 @@ class ConflictScenario : public DamageScenario, public testing::WithParamInterfa
     followers[1]->get_storage().wipe_disk();
     followers[1]->start_process();
     wait_until("the scrub has ended", [&] { return has_conflict(leader); });
+    if (GetParam()) {
+      add_unlogged_conflict(leader);
+    }
     return *followers[0];
   }
   static Request make_write(const std::string& value) {
@@ -606,7 +588,7 @@ class ConflictScenario : public DamageScenario, public testing::WithParamInterfa
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Version, ConflictScenario, testing::Values(3, 4),
+INSTANTIATE_TEST_SUITE_P(Unlogged, ConflictScenario, testing::Bool(),
                          testing::PrintToStringParamName());
 
 TEST_P(ConflictScenario, TakesNoWriteWhileOneVersionIsAbsent) {
@@ -671,6 +653,9 @@ class MissedConflictScenario : public ConflictScenario {
     wait_until("the suspect has the verdict", [&] {
       return suspect_->find_replica(first_shard)->get_hash_mismatch().may_differ(get_key());
     });
+    if (GetParam()) {
+      add_unlogged_conflict(*leader_);
+    }
     filter_requests(FilterAction::Drop, RequestKind::StrongWrite, leader_);
   }
   std::size_t count_witness_records() {
@@ -690,7 +675,7 @@ class MissedConflictScenario : public ConflictScenario {
   FilterId append_filter_{};
 };
 
-INSTANTIATE_TEST_SUITE_P(Version, MissedConflictScenario, testing::Values(3, 4),
+INSTANTIATE_TEST_SUITE_P(Unlogged, MissedConflictScenario, testing::Bool(),
                          testing::PrintToStringParamName());
 
 TEST_P(MissedConflictScenario, LeaderReplaysNoIncompleteWriteOnRecordThatDiffers) {
@@ -712,6 +697,7 @@ TEST_P(MissedConflictScenario, WitnessLearnsOfConflictFromItsLeader) {
 
   ASSERT_EQ(*witness_count, 2);
   EXPECT_EQ(count_witness_records(), 0);
+  EXPECT_EQ(third_->get_raft_state(first_shard).has_unlogged_mismatch(), GetParam());
 }
 
 TEST_P(ConflictScenario, RepairKeepsAbsentVersionUntilItsNodeReturnsEmpty) {
@@ -775,6 +761,7 @@ TEST_P(ConflictScenario, ReplicaThatIsRebuiltFromEmptyDiskKnowsOfConflict) {
   run_for(1s);
 
   EXPECT_TRUE(copy.find_replica(first_shard)->get_hash_mismatch().may_differ(get_key()));
+  EXPECT_EQ(copy.get_raft_state(first_shard).has_unlogged_mismatch(), GetParam());
   get_network().end_faults();
   rebuild_replica(suspect);
 }
@@ -842,7 +829,7 @@ TEST_P(ConflictScenario, VoterSendsNoMissingEntriesWithoutChecksumsToCandidate) 
   get_network().remove_filter(filter);
   wait_for_leader();
 
-  EXPECT_EQ(*message_count > 0, GetParam() >= 4);
+  EXPECT_EQ(*message_count > 0, !GetParam());
   leader.start_process();
   run_for(2s);
   rebuild_replica(suspect);

@@ -264,8 +264,11 @@ TEST_P(ViewChecksumScenario, FollowerDoesNotStoreChangedAnnouncementOfView) {
     }
     changed_view = append.pending_view;
     changed_view[1] ^= 1;
-    append.pending_view = changed_view =
-        GetParam() ? make_legacy_entry(changed_view) : changed_view;
+    if (GetParam()) {  // The form without a checksum.
+      changed_view = static_cast<char>(get_entry_kind(changed_view)) +
+                     std::string(get_entry_body(changed_view));
+    }
+    append.pending_view = changed_view;
     append.run.entries = {};
     append.sequence = 0;
     return true;
@@ -279,7 +282,7 @@ TEST_P(ViewChecksumScenario, FollowerDoesNotStoreChangedAnnouncementOfView) {
   run_for(20ms);
   get_network().end_faults();
 
-  EXPECT_EQ(follower_->get_counters().bad_entries > 0, !GetParam());
+  EXPECT_GT(follower_->get_counters().bad_entries, 0);
   EXPECT_EQ(get_raft(follower_).get_hard_state().announced_view.position, announced_view);
 }
 
@@ -330,27 +333,6 @@ TEST_F(EntryChecksumScenario, FollowerRefusesKnownEntryWhoseSizeCoversNextEntry)
 
   EXPECT_EQ(*refusal_count, 1);
   get_network().end_faults();
-}
-
-TEST_F(EntryChecksumScenario, MessagesGetChecksumsOnceClusterVersionHasRisen) {
-  options_.cluster_version = 3;
-  start_replicas();
-  const auto checked_count = count_messages<Append>([](const Envelope&, const Append& append) {
-    return !is_legacy_run(append.run.entries) ||
-           (!append.pending_view.empty() && has_entry_checksum(append.pending_view));
-  });
-  leader_->stop_process(Failure::ProcessCrash);
-  write_value("owner", "player:2");
-  leader_->start_process();
-  EXPECT_EQ(*checked_count, 0);
-
-  cluster_->raise_cluster_version();
-  write_value("owner", "player:3");
-
-  EXPECT_GT(*checked_count, 0);
-  for (const SimulatedNode& node : cluster_->get_nodes()) {
-    EXPECT_EQ(node.get_counters().bad_entries, 0);
-  }
 }
 
 }  // namespace

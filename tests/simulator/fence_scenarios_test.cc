@@ -58,7 +58,7 @@ class FenceScenario : public ScenarioTest {
     EXPECT_TRUE(fence->value().status.is_ok()) << fence->value().status.message;
     return fence->value();
   }
-  void execute_fence() { EXPECT_TRUE(wait_for_fence(submit_fence()).is_supported); }
+  void execute_fence() { EXPECT_TRUE(wait_for_fence(submit_fence()).status.is_ok()); }
   LogIndex get_fence_index() {
     return wait_for_leader().get_state(first_shard).get_committed().get_fence_index();
   }
@@ -419,47 +419,6 @@ TEST_F(FenceScenario, AnswersWaitersWhenLaterRequestAppendsTheFence) {
   }
 }
 
-// Nodes of release 0.3.3 can decode neither the entry nor a witness record with fence_bound.
-TEST_F(FenceScenario, StoresNothingNewBelowClusterVersion4) {
-  options_.cluster_version = 3;
-  start_writer();
-  EXPECT_FALSE(wait_for_fence(submit_fence()).is_supported);
-  EXPECT_EQ(get_fence_index(), 0);
-  const Reply reply = execute_request(writer_, make_claim("early"));
-  EXPECT_TRUE(reply.is_ok());
-  EXPECT_FALSE(reply.used_fast_path);
-
-  delay_writer();
-  submit_indeterminate_write(make_set(Strong, "owner", "late"));
-  cluster_->raise_cluster_version();
-  run_for(100ms);
-  execute_fence();
-  deliver_delayed_write();
-  EXPECT_EQ(read_value("owner"), "early");
-}
-
-TEST_F(FenceScenario, WaitsForLeaderThatHasYetToLearnClusterVersion4) {
-  start_writer();
-  int refusal_count = 0;
-  filter_messages<ClientRequest>(
-      FilterAction::Drop, [&](const Envelope& envelope, const ClientRequest& request) {
-        if (request.kind != RequestKind::Fence || refusal_count++ > 0) {
-          return false;
-        }
-        ClientRequest unknown_request = request;
-        unknown_request.kind = RequestKind{100};  // It is answered like a fence at version 3.
-        ByteBuffer frame;
-        append_frame(frame, unknown_request);
-        std::string_view frames = frame.get_view();
-        get_network().inject_frame(envelope.connection, std::string(*take_frame(frames)));
-        return true;
-      });
-  execute_fence();
-  get_network().end_faults();
-
-  EXPECT_GT(get_fence_index(), 0);
-}
-
 TEST_F(FenceScenario, ScanOmitsCounterRecordOfEarlierRelease) {
   start_writer();
   const TestSession session = open_unrecorded_session(writer_);
@@ -472,11 +431,7 @@ TEST_F(FenceScenario, ScanOmitsCounterRecordOfEarlierRelease) {
             std::vector<std::string>{"user"});
 }
 
-class FenceEpochScenario : public FenceScenario,
-                           public testing::WithParamInterface<std::uint32_t> {};
-
-TEST_P(FenceEpochScenario, LearnsEpochOfLeaderThatFollowsDeposedOne) {
-  options_.cluster_version = GetParam();
+TEST_F(FenceScenario, LearnsEpochOfLeaderThatFollowsDeposedOne) {
   start_writer();
   const Epoch old_epoch = fencing_client_->get_core().make_token().epoch;
   depose_leader();
@@ -484,8 +439,6 @@ TEST_P(FenceEpochScenario, LearnsEpochOfLeaderThatFollowsDeposedOne) {
 
   EXPECT_GT(fencing_client_->get_core().make_token().epoch, old_epoch);
 }
-
-INSTANTIATE_TEST_SUITE_P(ClusterVersions, FenceEpochScenario, testing::Values(3, 4));
 
 }  // namespace
 }  // namespace tandemkv::simulator

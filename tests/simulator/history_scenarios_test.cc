@@ -246,22 +246,6 @@ TEST_F(HistoryScenario, AcceptsCursorAtDeposedLeaderAndAfterSnapshot) {
   EXPECT_THAT(read_history(), ElementsAre("b"));
 }
 
-TEST_F(HistoryScenario, NamesLeaderInCursorOnceClusterVersionHasRisen) {
-  options_.cluster_version = 3;
-  start_cluster();
-  write_value("owner", "a");
-  ASSERT_THAT(read_history(), ElementsAre("a"));
-  const LogAnchor old_anchor = cursors_.at(0).anchor;
-  ASSERT_EQ(old_anchor.leader_boot_id, BootId::None);
-  cluster_->raise_cluster_version();
-  run_for(1s);
-  write_value("owner", "b");
-
-  EXPECT_THAT(read_history(), ElementsAre("b"));
-  EXPECT_EQ(cursors_.at(0).anchor.position.term, old_anchor.position.term);
-  EXPECT_EQ(cursors_.at(0).anchor.leader_boot_id, wait_for_leader().get_node().get_boot_id());
-}
-
 TEST_F(HistoryScenario, GivesPartsOfTransactionOneId) {
   options_.shard_count = 2;
   cursors_.push_back({second_shard, 1});

@@ -183,16 +183,6 @@ TEST_F(KeyDeadlineScenario, ReadsUnassignedDeadlineAsCountingFromPresent) {
   EXPECT_LE(delay_ms, 200);
 }
 
-// A node of the previous release would never expire the key, or decode the assignment.
-TEST_F(KeyDeadlineScenario, AssignsDeadlineAtOnceBelowClusterVersion4) {
-  options_.cluster_version = min_cluster_version;
-  start_cluster();
-  const Request payment = make_payment(1s);
-  EXPECT_FALSE(execute_request(open_unrecorded_session(), payment).used_fast_path);
-  run_for(1010ms);
-  EXPECT_EQ(repeat_payment(payment), "2");
-}
-
 TEST_F(KeyDeadlineScenario, LoadsStoredKeyButNoNewOne) {
   options_.replica_count = 1;
   options_.settings.checkpoint_interval = 1s;

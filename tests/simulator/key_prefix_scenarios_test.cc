@@ -172,25 +172,6 @@ TEST_F(KeyPrefixScenario, LeaseAdmitsItsHolderBeforeWrites) {
   EXPECT_TRUE(creation->has_value() && (*creation)->is_ok());
 }
 
-class OldVersionKeyPrefixScenario : public ScenarioTest {};
-
-TEST_F(OldVersionKeyPrefixScenario, ClientRefusesPrefixUntilClusterVersionRises) {
-  options_.cluster_version = 3;
-  start_cluster();
-  SimulatedClient* const client = open_session().client;
-  const TestSession session{client, client->open_unrecorded_session()};
-  const auto read_version = [&] {
-    execute_request(session, make_get(Consistency::Strong, "field"));
-    return execute_request(session,
-                           Request().permit_reserved_keys().add_operation(
-                               {OperationKind::GetKeyPrefixVersion, get_key(), key_prefix}));
-  };
-  EXPECT_EQ(read_version().status.code, ErrorCode::InvalidArgument);
-  cluster_->raise_cluster_version();
-  run_for(1s);
-  EXPECT_TRUE(read_version().is_ok());
-}
-
 TEST(RecordVersionsTest, ChangesVersionOfEveryPrefixOfKey) {
   RecordVersions versions;
   const std::array prefixes{"a", "aa", "ab", "aba", "abc", "abca", "abcd", "abcde", "b"};

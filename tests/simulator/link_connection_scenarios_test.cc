@@ -51,21 +51,6 @@ TEST_F(LinkConnectionScenario, LinkStaysUpAfterLostKeepaliveProbe) {
   EXPECT_EQ(get_change_time(), change_time);
 }
 
-TEST_F(LinkConnectionScenario, LinkStaysUpAndSharesConnectionAfterRiseOfClusterVersion) {
-  options_.cluster_version = min_cluster_version;
-  start_cluster();
-  run_for(1s);
-  ASSERT_FALSE(has_shared_connection());
-  const Instant change_time = get_change_time();
-
-  cluster_->raise_cluster_version();
-  write_value("owner", "player:1");
-  run_for(1s);
-
-  EXPECT_TRUE(has_shared_connection());
-  EXPECT_EQ(get_change_time(), change_time);
-}
-
 TEST_F(LinkConnectionScenario, ReplacesSharedConnectionThatStallsInOneDirection) {
   start_cluster();
   run_for(1s);

@@ -407,69 +407,6 @@ TEST_F(LockOrderScenario, YoungerWithoutStartTimeLosesDeadlock) {
   expect_older_to_win_deadlock(younger_);
 }
 
-TEST_F(LockOrderScenario, TransactionsWaitInShardOrderBelowClusterVersion4) {
-  options_.cluster_version = min_cluster_version;
-  start_sessions();
-  const auto new_field_count =
-      count_messages<ClientRequest>([](const Envelope&, const auto& request) {
-        return request.start_time_us != 0 || request.cancel_mode != CancelMode::Bar;
-      });
-  const auto unordered_wait_count = count_messages<ClientRequest>([](const Envelope&,
-                                                                     const auto& request) {
-    return request.waits_for_lock && request.shard == first_shard && !request.participants.empty();
-  });
-
-  for (int round = 0; round < 3; ++round) {
-    run_trades(48, [&](int number) { return make_trade_with_any_decider(number); });
-  }
-  EXPECT_EQ(*new_field_count, 0);
-  EXPECT_EQ(*unordered_wait_count, 0);
-}
-
-TEST_F(LockOrderScenario, QueuesForSeveralRecordsWithoutDeadlockBelowClusterVersion4) {
-  options_.cluster_version = min_cluster_version;
-  start_sessions(/*shard_count=*/5);
-  // The transactions of each client begin with three different records.
-  const auto make_request = [&](int number) {
-    Request request;
-    for (std::uint32_t shard = number % 3; shard < options_.shard_count; ++shard) {
-      request.increment_field(get_key(ShardId{shard}), "count", 1);
-    }
-    return request;
-  };
-  run_trades(24, make_request);
-  run_trades(24, make_request);
-  run_for(10ms);
-  const auto abort_count = count_requests(RequestKind::AbortTransaction);
-
-  run_trades(24, make_request);
-
-  EXPECT_EQ(*abort_count, 0);
-}
-
-// A client of release 0.3.3 queues for that record in its next attempts.
-TEST_F(LockOrderScenario, ReplyToAbortSaysThatItsLockHasBlockedRequest) {
-  start_sessions();
-  const FilterId filter = stall_parts(older_, second_shard);
-  const PendingReply trade =
-      submit_request(older_, make_trade()
-                                 .require_exists(get_key(second_shard), "absent")
-                                 .set_decider(get_key(second_shard)));
-  run_for(10ms);
-  const PendingReply read = submit_request(younger_, make_get(Consistency::Strong, "count"));
-  run_for(10ms);
-  const auto report_count =
-      count_messages<ClientReply>([&](const Envelope& envelope, const auto& reply) {
-        return envelope.destination == &older_.get_host() && reply.shard == first_shard &&
-               reply.is_contended;
-      });
-  get_network().remove_filter(filter);
-  wait_for_reply(read);
-  run_for(50ms);
-
-  EXPECT_EQ(*report_count, 1);
-}
-
 TEST_F(LockOrderScenario, StoresResultOfLeadingPrepareOnceIfItsNoticeIsLost) {
   start_sessions();
   run_trades(12, [&](int /*number*/) { return make_trade(); });

@@ -220,17 +220,6 @@ TEST_F(LoggedCutScenario, StandbyClosesNoCutAndFencedShardSaysSoToItsReader) {
   EXPECT_FALSE(cluster_->has_violation());
 }
 
-TEST_F(LoggedCutScenario, LogsNoCutBelowClusterVersion4) {
-  options_.cluster_version = min_cluster_version;
-  options_.settings.cut_interval = 100ms;
-  start_cluster();
-  run_for(1s);
-  EXPECT_EQ(count_complete_cuts(), 0);
-  cluster_->raise_cluster_version();
-  run_for(1s);
-  EXPECT_GT(count_complete_cuts(), 0);
-}
-
 TEST_F(LoggedCutScenario, ReadsEachCommittedEntryOnceAcrossTerms) {
   options_.settings.wal_segment_bytes = 4096;
   const TestSession session = start_with_equal_epochs();

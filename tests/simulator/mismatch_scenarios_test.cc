@@ -1,7 +1,6 @@
 // D4: the log carries a difference between replicas to every later leader.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/simulator/damage_fixture.h"
 
@@ -154,21 +153,6 @@ TEST_F(LoggedMismatchScenario, TwoStaleWitnessesOfFiveCauseNoReplayOnRecordThatD
   wait_for_leader();
 
   EXPECT_FALSE(wait_for_reply(reply).is_ok());
-  EXPECT_EQ(suspect_->get_counters().replayed_writes, 0);
-  expect_recovery();
-}
-
-TEST_F(LoggedMismatchScenario, TwoStaleWitnessesStopReplayUntilClusterVersion4) {
-  options_.cluster_version = 3;
-  const PendingReply reply = fail_over_with_stale_witnesses();
-  EXPECT_FALSE(wait_for_reply(reply).is_ok());
-  const Reply other_reply =
-      execute_request(open_idle_session(), Request(Strong).get_field("~other", "f"));
-  // Known issue: the other records should be served meanwhile, as in release 0.3.3.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(other_reply.is_ok()), "other_reply");
-  cluster_->raise_cluster_version();
-
-  EXPECT_EQ(&wait_for_leader(), suspect_);
   EXPECT_EQ(suspect_->get_counters().replayed_writes, 0);
   expect_recovery();
 }
@@ -428,19 +412,19 @@ TEST_F(LoggedMismatchScenario, RetryGetsNoStoredOutcomeWhileControlStatesMayDiff
 }
 
 TEST_F(LoggedMismatchScenario, ConflictOfClusterVersion3GetsEntryAfterUpgrade) {
-  options_.cluster_version = 3;
   start_with_frequent_scrubs();
-  wait_for_conflict();
-  run_for(1s);
   drop_scrub_requests();
+  followers_.back()->stop_process(Failure::ProcessCrash);
+  lose_owner(*suspect_);
+  for (SimulatedNode* node : {leader_, suspect_}) {
+    node->find_replica(first_shard)->get_integrity().apply_unlogged_verdict({"test"}, false);
+  }
+  run_for(100ms);
   restart_node(*leader_);
   restart_node(*suspect_);
-  run_for(2s);
-  const ControlState& committed = suspect_->get_state(first_shard).get_committed();
-  ASSERT_FALSE(committed.get_hash_mismatch().is_set());
-  cluster_->raise_cluster_version();
-  run_for(1s);
+  run_for(3s);
 
+  const ControlState& committed = suspect_->get_state(first_shard).get_committed();
   EXPECT_TRUE(committed.get_hash_mismatch().may_differ(get_key()));
   expect_refused_owner();
   expect_recovery();

@@ -614,19 +614,5 @@ TEST_F(SplitClientScenario, HistoryHasEachKeysWritesInOrderAcrossSplits) {
   EXPECT_EQ(read_history({"player:"}, cursors).at(last_key_), "123456");
 }
 
-TEST_F(SplitClientScenario, ClientOfPreviousReleaseIsRefusedAfterSplit) {
-  start_cluster();
-  rewrite_messages<Hello>([](Hello& hello) {
-    return hello.sender == NodeId::None && hello.placement_hash == 0 &&
-           std::exchange(hello.max_cluster_version, min_cluster_version) != min_cluster_version;
-  });
-  session_ = open_session();
-  ASSERT_TRUE(execute_request(session_, make_addition(lower_key_)).is_ok());
-  split_shard();
-
-  EXPECT_THAT(execute_request(session_, Request().get_field(lower_key_, "coins")).status.message,
-              testing::HasSubstr("upgrade that program to release 0.4.0"));
-}
-
 }  // namespace
 }  // namespace tandemkv::simulator

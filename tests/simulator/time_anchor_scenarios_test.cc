@@ -251,16 +251,5 @@ TEST_F(TimeAnchorScenario, SendsNoBoundFromOldAnchor) {
   EXPECT_GT(*request_count, 0);
 }
 
-// A leader of the previous release would refuse the renewals.
-TEST_F(ExpiryScenario, GivesNoAnchorBelowClusterVersion4) {
-  options_.cluster_version = min_cluster_version;
-  start_cluster();
-  write_offer(1h);
-  const auto count = count_messages<ClientReply>(
-      [](const Envelope&, const ClientReply& reply) { return reply.depends_on_time; });
-  EXPECT_TRUE(execute_request(open_session(), make_get(Consistency::Causal, "owner")).is_ok());
-  EXPECT_EQ(*count, 0);
-}
-
 }  // namespace
 }  // namespace tandemkv::simulator

@@ -1,7 +1,6 @@
 // D7: no running replica can read the record of a complete write that only witnesses hold.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulator/cluster/change_history.h"
 #include "store/store_keys.h"
@@ -338,23 +337,6 @@ TEST_F(UnreplayedRequestScenario, WaitsWhileItsRecordDiffers) {
   }
   get_network().remove_filter(scrubs);
   cluster_->check_convergence(120s);
-  EXPECT_EQ(read_value("owner"), "player:7");
-}
-
-TEST_F(UnreplayedRequestScenario, ShardWaitsForClusterVersion4) {
-  options_.cluster_version = 3;
-  start_with_cold_record();
-  const FilterId filter = drop_appends();
-  ASSERT_TRUE(execute_request(session_, make_set(Strong, "owner", "player:7")).used_fast_path);
-  fail_over_to_damaged_replicas(filter);
-  run_for(10s);
-  // Known issue: the other records should be served meanwhile, as in release 0.3.3.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read_other_record().is_ok()), "read_other_record");
-  EXPECT_EQ(cluster_->find_leader(first_shard), nullptr);
-  cluster_->raise_cluster_version();
-  wait_for_unreplayed_request();
-
-  restart_former_leader();
   EXPECT_EQ(read_value("owner"), "player:7");
 }
 

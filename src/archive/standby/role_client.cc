@@ -16,11 +16,6 @@ Status RoleClient::refresh_map() {
   if (!map.is_ok()) {
     return map.get_status();
   }
-  if (constexpr ClusterVersion role_cluster_version = 4;
-      map->cluster_version < role_cluster_version) {
-    return make_error(ErrorCode::Unavailable, "roles need cluster version {}; finish the upgrade",
-                      role_cluster_version);
-  }
   map_ = std::move(*map);
   return {};
 }

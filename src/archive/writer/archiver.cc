@@ -20,13 +20,6 @@ namespace {
 using namespace std::chrono_literals;
 
 Status check_archived_cluster(const AdminClient& admin, const ClusterMap& map, BackupPart part) {
-  constexpr ClusterVersion cut_cluster_version = 4;
-  if (map.cluster_version < cut_cluster_version) {
-    return make_error(ErrorCode::Unavailable,
-                      "an archive needs cluster version {}, but the cluster has {}; finish the "
-                      "upgrade",
-                      cut_cluster_version, map.cluster_version);
-  }
   if (const std::uint32_t founding_count = to_integer(map.get_metadata_shard());
       part.count > founding_count) {
     return make_error(ErrorCode::InvalidArgument,

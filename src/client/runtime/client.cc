@@ -223,12 +223,8 @@ Status Client::fence_shards(const std::vector<std::uint32_t>& shards,
     shard_ids.push_back(ShardId{shard});
   }
   const auto submit = [&](const ReplyCallback& callback) {
-    runtime_->fence_shards(shard_ids, timeout, [callback](const FenceResult& result) {
-      callback({result.status.is_ok() && !result.is_supported
-                    ? Status{ErrorCode::InvalidArgument,
-                             "a fence needs cluster version 4; finish the upgrade of the nodes"}
-                    : result.status});
-    });
+    runtime_->fence_shards(shard_ids, timeout,
+                           [callback](const FenceResult& result) { callback({result.status}); });
   };
   return shards.empty() ? Status() : wait_for_callback(*runtime_, submit).status;
 }

@@ -333,7 +333,6 @@ ClusterStatus merge_reports(ClusterMap map, const NodeReports& reports) {
       .map_version = map.version,
       .cluster_version = map.cluster_version,
       .outdated_nodes = map.list_outdated_nodes(),
-      .unsearched_shard_count = map.list_unsearched_shards().size(),
       .evacuations = map.evacuations,
       .moves = map.moves,
       .waiting_move_count = plan_moves(map, std::numeric_limits<std::size_t>::max()).size(),

@@ -83,8 +83,7 @@ struct ClusterStatus {
   std::uint64_t unconverted_shard_count = 0;  // I6: the highest of any node.
   std::uint64_t map_version = 0;
   ClusterVersion cluster_version = min_cluster_version;
-  std::vector<NodeId> outdated_nodes;      // They keep cluster_version below that of this program.
-  std::size_t unsearched_shard_count = 0;  // I6: so do these.
+  std::vector<NodeId> outdated_nodes;  // They keep cluster_version below that of this program.
   std::vector<NodeStatus> nodes;
   std::vector<ShardStatus> shards;
   ShardStatus metadata_shard;

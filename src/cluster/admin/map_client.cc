@@ -83,6 +83,9 @@ Result<ClusterMap> MapClient::request_from_contact(AdminCall& call, Duration tim
   if (!reply.is_ok()) {
     return reply.get_status();
   }
+  if (reply->value("cluster_version", ClusterVersion{0}) < min_cluster_version) {
+    return make_error(ErrorCode::InvalidArgument, "node {} {}", contact_, outdated_cluster_message);
+  }
   auto map = reply->get<ClusterMap>();
   for (const MapNode& node : map.nodes) {
     admin_.add_address(node.id, node.address);

@@ -33,8 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredSettings, version, assignments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterMap, version, nodes, placement, evacuations,
                                                 moves, cluster_id, founding_disks, legacy_nodes,
                                                 settings, full_nodes, cluster_version,
-                                                upgraded_nodes, searched_shards, split_hashes,
-                                                split)
+                                                upgraded_nodes, split_hashes, split)
 inline void to_json(nlohmann::json& json, const MapChange& change) {
   json = {{"kind", change.kind},
           {"node", change.node},

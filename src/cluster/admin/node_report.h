@@ -100,7 +100,6 @@ struct NodeReport {
   bool is_disk_full = false;
   std::string disk_problem;   // Empty while space is ample.
   std::string split_problem;  // SP2: why a shard that it leads has not begun its split, or empty.
-  std::uint64_t unsplittable_client_count = 0;  // SP8
   ProcessReport process;
   // Both are empty in a summary.
   std::vector<HotKey> hot_keys;
@@ -129,6 +128,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, legacy_nodes, process, map_version, replica_count, leader_count, leaderless_count,
     pending_entry_count, request_count, clock_problem, is_disk_full, disk_problem, fitness,
     fitness_problem, is_faulty, load_problem, unreachable_peers, hot_keys, replicas, boot_id,
-    unconverted_shard_count, live_peers, identity_problem, split_problem, unsplittable_client_count)
+    unconverted_shard_count, live_peers, identity_problem, split_problem)
 
 }  // namespace tandemkv

@@ -254,7 +254,6 @@ AdminService::AdminService(Node& node)
   add_command("status", [this](const Json& arguments, const AdminResponder& responder) {
     NodeReport report = build_node_report(node_, arguments.value("summary", false));
     report.split_problem = map_controller_.get_split_controller().get_problem();
-    report.unsplittable_client_count = node_.get_connections().count_unsplittable_clients();
     if (complete_report) {
       complete_report(report);
     }

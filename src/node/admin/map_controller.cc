@@ -74,8 +74,7 @@ bool MapController::send_reports(const std::vector<MapChange>& reports) {
   }
   const auto callback = [this](const Status&) { finish_request(); };
   // The leader of the metadata shard may have the previous release, which drops a version's report.
-  if (const ClusterMap& map = node_.get_cluster_map();
-      map.cluster_version < 4 || map.cluster_id == ClusterId::Legacy ||
+  if (node_.get_cluster_map().cluster_id == ClusterId::Legacy ||
       std::ranges::count(reports, MapChangeKind::ReportVersion, &MapChange::kind) > 0) {
     store_.change_map(reports, 1, callback);
     return true;
@@ -172,15 +171,14 @@ void MapController::report_space(std::vector<MapChange>& reports) const {
   }
 }
 
-// J1. After the last removal or conversion, any node's report raises the version.
+// J1. After the last removal, any node's report raises the version.
 void MapController::report_version(std::vector<MapChange>& reports) const {
   const ClusterMap& map = node_.get_cluster_map();
   if (map.cluster_version >= current_cluster_version) {
     return;
   }
   if (const std::vector<NodeId> nodes = map.list_outdated_nodes();
-      (nodes.empty() && map.list_unsearched_shards().empty()) ||
-      std::ranges::count(nodes, node_.get_id()) > 0) {
+      nodes.empty() || std::ranges::count(nodes, node_.get_id()) > 0) {
     reports.push_back({MapChangeKind::ReportVersion, node_.get_id()});
   }
 }
@@ -191,7 +189,7 @@ void MapController::report_upgrade(std::vector<MapChange>& reports) const {
           plan_id_change(node_.get_config(), map, node_.get_id(), node_.get_random())) {
     reports.push_back(std::move(*change));
   }
-  for (const ShardId shard : map.list_awaited_conversions()) {
+  for (const ShardId shard : map.unconverted_shards) {
     if (is_shard_converted(shard)) {
       reports.push_back({.kind = MapChangeKind::ReportConverted, .shard = shard});
     }

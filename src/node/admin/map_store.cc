@@ -55,7 +55,6 @@ struct MapLayout {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.map.version, self.map.placement, self.map.evacuations, self.map.moves);
     visit.visit_added(self.map.cluster_id, self.map.legacy_nodes, self.map.settings);
-    // It stays empty while the previous release may run.
     visit.visit_added_if(!self.map.move_versions.empty() || self.map.has_splits(),
                          self.map.move_versions);
     visit.visit_added_if(self.map.has_splits(), self.map.split_hashes, self.map.split);
@@ -96,7 +95,7 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
           (full_nodes && !decode_fields(*full_nodes, map.full_nodes)) ||
           (shards && !decode_fields(*shards, map.unconverted_shards)) ||
           (upgraded_nodes &&
-           !decode_fields(*upgraded_nodes, map.upgraded_nodes, map.searched_shards)) ||
+           !decode_fields(*upgraded_nodes, map.upgraded_nodes, map.unused_shards)) ||
           !map.has_shards_of(node_.get_shard_table())) {
         callback(make_error(
             ErrorCode::IoError,
@@ -178,7 +177,7 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
     }
     write_part(layout_part, MapLayout{map});
     write_part(full_nodes_part, map.full_nodes);
-    write_part(upgraded_nodes_part, map.upgraded_nodes, map.searched_shards);
+    write_part(upgraded_nodes_part, map.upgraded_nodes, map.unused_shards);
     request.set_integer(map_key, cluster_version_field, map.cluster_version);
     if (map.unconverted_shards != node_.get_cluster_map().unconverted_shards) {
       write_part(unconverted_shards_part, map.unconverted_shards);

@@ -7,7 +7,6 @@
 
 #include "cluster/snapshot_replies.h"
 #include "common/keys.h"
-#include "data/additions.h"
 #include "shard/request/request_validation.h"
 #include "store/store_keys.h"
 
@@ -15,7 +14,6 @@ namespace tandemkv {
 namespace {
 
 constexpr Duration snapshot_lifetime = std::chrono::seconds(60);
-constexpr Duration max_pause = std::chrono::seconds(5);
 // W6: a read takes milliseconds. After this time, the command uses the other replicas.
 constexpr std::chrono::seconds read_timeout{5};
 // A read that has yielded for this long runs all the same, so that its command ends.
@@ -92,7 +90,6 @@ SnapshotService::SnapshotService(Node& node, AdminHandlers& handlers) : node_(no
   };
   add_handler("prepare_snapshots", &SnapshotService::prepare_snapshots);
   add_handler("plan_cut", &SnapshotService::plan_cut);
-  add_handler("pause_writes", &SnapshotService::pause_writes);
   add_handler("append_markers", &SnapshotService::append_markers);
   add_handler("list_snapshots", &SnapshotService::list_snapshots);
   add_handler("hash_snapshots", &SnapshotService::hash_snapshots);
@@ -163,9 +160,6 @@ void SnapshotService::release_sets(const std::function<bool(const SnapshotSet&)>
     const std::string label = sets_.extract(set++).key();
     for (const Replica* replica : get_serving_leaders()) {
       replica->get_leader()->get_planned_cuts().forget_cut(label);
-      if (label == pause_label_) {
-        replica->get_leader()->pause_writes(Duration::zero());
-      }
     }
   }
 }
@@ -222,30 +216,14 @@ void SnapshotService::plan_cut(const Request& request) {
   request.responder.send_json({{"is_confirmed", is_confirmed}});
 }
 
-// The previous release has no plan_cut, so this serves its command, and a cut beside its leaders.
-void SnapshotService::pause_writes(const Request& request) {
-  const Duration timeout(request.arguments.at("timeout_us").get<Duration::rep>());
-  pause_label_ = request.label;
-  for (const Replica* replica : get_serving_leaders()) {
-    replica->get_leader()->pause_writes(std::clamp(timeout, Duration::zero(), max_pause));
-  }
-  request.responder.send_json();
-}
-
-// With is_planned, marks only the shards whose present leaders have accepted plan_cut. With
-// is_paused, marks only those that have been paused ever since pause_writes.
+// With is_planned, marks only the shards whose present leaders have accepted plan_cut.
 void SnapshotService::append_markers(const Request& request) {
-  const bool is_paused = request.arguments.at("is_paused");
   const bool is_planned = request.arguments.value("is_planned", false);
   const bool has_shard = request.arguments.contains("shard");
   const ShardId shard = request.arguments.value("shard", ShardId{});
   nlohmann::json markers = nlohmann::json::array();
   for (const Replica* replica : get_serving_leaders()) {
     ShardLeader& leader = *replica->get_leader();
-    if (is_paused &&
-        (pause_label_ != request.label || !replica->get_raft_leader()->is_paused_by_operator())) {
-      continue;
-    }
     if (has_shard ? replica->get_shard() == shard
                   : replica->get_shard() != node_.get_config().get_metadata_shard()) {
       if (const std::optional<LogIndex> index =
@@ -253,9 +231,6 @@ void SnapshotService::append_markers(const Request& request) {
                          : leader.append_marker(request.label)) {
         markers.push_back(describe_marker(replica->get_shard(), {replica->get_term(), *index}));
       }
-    }
-    if (is_paused) {
-      leader.pause_writes(Duration::zero());
     }
   }
   nlohmann::json reply = describe_time(node_);
@@ -341,22 +316,7 @@ const FrozenShard* SnapshotService::find_frozen_shard(const SnapshotSet& set, Sh
 void SnapshotService::read_transactions(const Request& request) {
   if (const FrozenShard* frozen =
           find_frozen_shard(request.set, request.arguments.at("shard"), request.responder)) {
-    const TransactionsReply reply = frozen->get_transactions();
-    // The command of release 0.3.3 would ignore such effects, and store half of a transaction
-    // (T11). It cannot decode a shared failure (I7).
-    const bool has_addition =
-        std::ranges::any_of(reply.prepared_parts, [](const TransactionsReply::PreparedPart& part) {
-          return !list_added_fields(part.effects).empty();
-        });
-    if (!request.arguments.value("applies_additions", false) &&
-        (has_addition || !reply.shared_failures.empty())) {
-      request.responder.send_error(make_error(
-          ErrorCode::InvalidArgument,
-          "the snapshot has {}; use the tandemkv command of release 0.4.0 or later",
-          has_addition ? "a prepared add_to_field" : "the failed vote of a keyed transaction"));
-      return;
-    }
-    request.responder.send_bytes(encode_to_string(reply));
+    request.responder.send_bytes(encode_to_string(frozen->get_transactions()));
   }
 }
 

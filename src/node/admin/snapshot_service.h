@@ -58,7 +58,6 @@ class SnapshotService {
 
   void prepare_snapshots(const Request& request);
   void plan_cut(const Request& request);
-  void pause_writes(const Request& request);
   void append_markers(const Request& request);
   void list_snapshots(const Request& request);
   void hash_snapshots(const Request& request);
@@ -87,7 +86,6 @@ class SnapshotService {
   std::deque<CellRead> queued_reads_;
   std::optional<CellRead> running_read_;  // Absent once it has timed out.
   bool is_reading_ = false;
-  std::string pause_label_;  // Of the latest pause_writes.
 };
 
 }  // namespace tandemkv

@@ -301,11 +301,6 @@ void LockManager::remove_holder(const TransactionId& transaction) {
   resume_waiters(transaction);
 }
 
-bool LockManager::has_lock_waiter(const TransactionId& transaction) const {
-  const auto item = blocked_waiters_.lower_bound({transaction, 0});
-  return item != blocked_waiters_.end() && item->first == Blocker(transaction);
-}
-
 // Clients without start times avoid deadlocks among themselves, by the order of the shards.
 void LockManager::wound_holder(const WaiterState& state) {
   // A request on one shard wounds nobody, so the part behind it wounds the holder of its lock.

@@ -63,7 +63,6 @@ class LockManager {
   // Call after the entry of a yes vote, and of a decision.
   void add_holder(const ClientRequest& prepare, const Waiter* waiter);
   void remove_holder(const TransactionId& transaction);
-  [[nodiscard]] bool has_lock_waiter(const TransactionId& transaction) const;
 
   // T12: returns the waiter of the part that inquiry asks about, or 0 if none has met a lock. If
   // inquiry wounds that part, it resumes.

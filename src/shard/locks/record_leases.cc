@@ -32,8 +32,8 @@ LeaseId RecordLeases::find_lease(const Operation& operation, Instant now) const 
   return item != leases_.end() && now < item->second.deadline ? item->second.id : 0;
 }
 
-LeaseId RecordLeases::find_other_lease(Operations operations, Instant now, LeaseId own_id) const {
-  own_id = own_id != 0 ? own_id : find_named_lease(operations);
+LeaseId RecordLeases::find_other_lease(Operations operations, Instant now) const {
+  const LeaseId own_id = find_named_lease(operations);
   for (const Operation& operation : operations) {
     if (const LeaseId id = find_lease(operation, now); id != 0 && id != own_id) {
       return id;
@@ -47,8 +47,8 @@ LeaseId RecordLeases::find_other_lease(Operations operations, Instant now, Lease
   return 0;
 }
 
-bool RecordLeases::has_own_lease(Operations operations, Instant now, LeaseId own_id) const {
-  own_id = own_id != 0 || is_empty() ? own_id : find_named_lease(operations);
+bool RecordLeases::has_own_lease(Operations operations, Instant now) const {
+  const LeaseId own_id = is_empty() ? 0 : find_named_lease(operations);
   return own_id != 0 && std::ranges::any_of(operations, [&](const Operation& operation) {
            return find_lease(operation, now) == own_id;
          });

@@ -22,12 +22,10 @@ class RecordLeases {
   static LeaseId find_named_lease(Operations operations);
 
   [[nodiscard]] bool is_empty() const { return leases_.empty() && prefix_leases_.empty(); }
-  // Returns a lease on a record of operations, other than the own one. That is own_id, or if that
-  // is 0, the one that they name.
-  [[nodiscard]] LeaseId find_other_lease(Operations operations, Instant now,
-                                         LeaseId own_id = 0) const;
+  // Returns a lease on a record of operations, other than the own one, which they name.
+  [[nodiscard]] LeaseId find_other_lease(Operations operations, Instant now) const;
   // Whether the own lease covers one of their records.
-  [[nodiscard]] bool has_own_lease(Operations operations, Instant now, LeaseId own_id) const;
+  [[nodiscard]] bool has_own_lease(Operations operations, Instant now) const;
   // Leases each record or key prefix for the milliseconds in the `value` of its operation.
   void add_lease(LeaseId id, Operations operations, Instant now);
   // For operations that pass a lease. Its attempt will probably fail, so it must not delay other

@@ -111,18 +111,11 @@ void Replay::replay_requests(std::function<void()> callback) {
   }
   callback_ = std::move(callback);
   std::vector<Record*> records;
-  bool has_disputed_request = false;
   for (const std::string& encoded_request : requests_) {
-    const ClientRequest request = open_request(encoded_request);
+    open_request(encoded_request);
     records.insert(records.end(), records_.begin(), records_.end());
-    has_disputed_request |= !is_logged(request) && is_disputed();
   }
   is_loading_ = true;
-  // It can be neither replayed nor skipped, so the shard waits for cluster version 4 (D7).
-  if (has_disputed_request && !may_defer()) [[unlikely]] {
-    is_blocked_ = true;
-    return;
-  }
   executor_.load_records(records, {}, pins_, std::bind_front(&Replay::handle_load, this),
                          [this, lifetime = std::weak_ptr(lifetime_)](Record& record) {
                            if (!lifetime.expired()) {
@@ -258,23 +251,17 @@ bool Replay::awaits_leader_vote() const {
              to_integer(raft_.get_last_view().position.term) + max_election_count;
 }
 
-// A log that has such an entry proves the cluster version, even if this node's map is behind.
-bool Replay::may_defer() const {
-  return environment_.has_cluster_version(4) || !executor_.get_latest().get_unreplayed().is_empty();
-}
-
 void Replay::retry_blocked_replay() {
   if (!is_blocked_) [[likely]] {
     return;
   }
   if (!is_damaged(raft_.get_condition())) {
-    // Such a leader never resigns (D2). A scrub may have read all cells, or the version has risen.
+    // Such a leader never resigns (D2). A scrub may have read all cells.
     is_blocked_ = false;
     evaluator_.reset();
     pins_.release_records();
     replay_requests(std::exchange(callback_, nullptr));
-  } else if (raft_.get_condition() == CellCondition::Unreadable && may_defer() &&
-             !awaits_leader_vote()) {
+  } else if (raft_.get_condition() == CellCondition::Unreadable && !awaits_leader_vote()) {
     is_blocked_ = false;
     evaluator_.reset();
     defers_unreadable_requests_ = true;
@@ -287,7 +274,7 @@ bool Replay::is_disputed() const { return executor_.get_hash_mismatch().may_diff
 // pins_ holds every record that was readable. The writes to one record keep their order (S6).
 bool Replay::must_defer() {
   return (defers_unreadable_requests_ && executor_.find_records(operations_, records_) > 0) ||
-         deferred_.shares_record(operations_) || (is_disputed() && may_defer());
+         deferred_.shares_record(operations_) || is_disputed();
 }
 
 void Replay::defer_request(const std::string& encoded_request) {

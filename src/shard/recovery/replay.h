@@ -43,7 +43,6 @@ class Replay {
   [[nodiscard]] bool is_deferred(const RequestId& id) const {
     return executor_.get_latest().get_unreplayed().has_id(id);
   }
-  [[nodiscard]] bool may_defer() const;
   // These two are for the request that was opened last.
   [[nodiscard]] bool is_disputed() const;
   [[nodiscard]] bool must_defer();

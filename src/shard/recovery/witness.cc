@@ -94,19 +94,13 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   if (const SlowReason reason = check_stamp(request, replica); reason != SlowReason::None) {
     return reason;
   }
-  // A candidate of cluster version 3 cannot decode fence_bound, and a record without it would pass
-  // a later fence (R10).
-  if (request.fence_bound != 0 && !environment_.has_cluster_version(4)) {
-    return SlowReason::OldView;
-  }
   if (!is_request_intact(request)) [[unlikely]] {
     return SlowReason::BadChecksum;
   }
   if (committed.find_request(request.id).state != RequestState::New) {
     return SlowReason::AlreadyResolved;
   }
-  if (const SlowReason reason = find_slow_reason(
-          {operations, request.operations.size(), environment_.has_cluster_version(4)});
+  if (const SlowReason reason = find_slow_reason({operations, request.operations.size()});
       reason != SlowReason::None) {
     return reason;
   }

@@ -9,8 +9,9 @@
 
 namespace tandemkv {
 
-// J3: the highest cluster version that the program of each inbound connection knows. Clients of the
-// previous release stay connected after the cluster version has risen, and fail on any new field.
+// The highest cluster version that the program of each inbound connection knows. Clients of the
+// previous release stay connected after the cluster version has risen, and fail on a new reply
+// kind.
 class ClientVersions {
  public:
   void set_version(ConnectionId connection, ClusterVersion version) {
@@ -26,7 +27,7 @@ class ClientVersions {
   }
 
  private:
-  std::vector<std::uint8_t> versions_;  // By slot. Every reply reads it, so it must stay in cache.
+  std::vector<std::uint8_t> versions_;  // By slot.
 };
 
 }  // namespace tandemkv

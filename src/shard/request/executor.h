@@ -69,9 +69,6 @@ class Executor {
                   const RecordCallback& handle_record = nullptr);
 
   void begin_evaluation(Evaluator& evaluator, EvaluationInput input) const {
-    // X8: a witness has recorded a key only if it knew version 4, which this node may not yet.
-    input.defers_key_deadlines =
-        environment_.has_cluster_version(4) || (input.is_replay && input.time_ms == INT64_MAX);
     input.pending_additions = &pending_additions_;
     evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells);
   }

@@ -12,10 +12,7 @@ void ReplyQueue::complete_reply(ReplyAddress address, ClientReply& reply) const 
   reply.term = leader_.get_term();
   reply.epoch = leader_.get_served_epoch();
   reply.commit_index = leader_.is_serving() ? raft_.get_commit_index() : 0;
-  if (environment_.client_versions.has_version(address.connection, 5)) {
-    reply.client_expiry_seconds =
-        environment_.admission.get_client_retention().get_expiry_seconds();
-  }
+  reply.client_expiry_seconds = environment_.admission.get_client_retention().get_expiry_seconds();
 }
 
 void ReplyQueue::send_shard_info(ConnectionId connection) const {

@@ -166,7 +166,7 @@ bool RequestGate::confirm_time(Attempt& attempt) {
     return true;
   }
   const ClientRequest& request = attempt.request;
-  attempt.may_use_time_bound = is_causal(request.kind) && environment_.has_cluster_version(4);
+  attempt.may_use_time_bound = is_causal(request.kind);
   if (attempt.waiter != nullptr &&
       cluster_clock.is_time_confirmed(attempt.time.latest_ms,
                                       attempt.waiter->arrival_stamp.sequence)) {
@@ -364,8 +364,8 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   } else if (!locks_.get_leases().is_empty() && request.kind != RequestKind::CausalRead)
       [[unlikely]] {
     // A read-only part waits too, since the holder's commit would wait for its lock.
-    const LeaseId lease = locks_.get_leases().find_other_lease(
-        attempt.operations, environment_.clock.get_time(), request.lease_id);
+    const LeaseId lease =
+        locks_.get_leases().find_other_lease(attempt.operations, environment_.clock.get_time());
     // It cannot outwait a long lease, whether it makes many short waits or one on each shard.
     if (lease != 0 && request.timeout_ms <= max_short_timeout_ms) {
       locks_.get_leases().shorten_leases(attempt.operations);
@@ -383,8 +383,7 @@ std::optional<Evaluation> RequestGate::evaluate_attempt(Attempt& attempt, ReadPo
   // T3: overlapping locks would otherwise starve the preceding request. That may wait for a lock
   // whose transaction waits for a lease, so the lease's holder passes it.
   if (attempt.request.kind == RequestKind::Prepare &&
-      !locks_.get_leases().has_own_lease(attempt.operations, environment_.clock.get_time(),
-                                         request.lease_id)) {
+      !locks_.get_leases().has_own_lease(attempt.operations, environment_.clock.get_time())) {
     if (const WaiterId preceding_id =
             locks_.find_preceding_waiter(request, attempt.operations, attempt.waiter)) {
       COVER_BRANCH("T3_prepare_waits_for_waiter");
@@ -543,8 +542,7 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     environment_.work_scheduler.charge_activity(Activity::Expiry, -2 * deadline_count);
   }
   attempt.time = environment_.cluster_clock.get_bounds();
-  attempt.depends_on_time =
-      needs_cluster_time(attempt.operations, environment_.has_cluster_version(4));
+  attempt.depends_on_time = needs_cluster_time(attempt.operations);
   if (attempt.depends_on_time && !attempt.time.is_precise) {
     await_time(attempt, 0);
     return false;

@@ -500,7 +500,6 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   SlowReason reason =
       find_slow_reason({.operations = attempt.operations,
                         .request_bytes = request.operations.size(),
-                        .defers_key_deadlines = environment_.has_cluster_version(4),
                         .commit_index = commit_index,
                         .dependency_index = request.dependency.index,
                         .prefix_release_index = executor_.get_prefix_release_index(),
@@ -660,12 +659,6 @@ void RequestRules::run_cancel(Attempt& attempt) {
 // R11. A client may know the index of a fence that precedes the request's arrival, and its attempts
 // would pass that. So only a later entry answers the request.
 void RequestRules::run_fence(Attempt& attempt) {
-  if (!environment_.has_cluster_version(4)) {
-    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Invalid,
-                                                .outcome = ErrorCode::InvalidArgument,
-                                                .result = "a fence needs cluster version 4"});
-    return;
-  }
   const LogIndex min_fence_index = attempt.waiter != nullptr && attempt.waiter->min_fence_index != 0
                                        ? attempt.waiter->min_fence_index
                                        : log_.get_last_index() + 1;
@@ -719,7 +712,6 @@ void RequestRules::run_decision(Attempt& attempt) {
                                latest_.get_locks().find_item(transaction)->prepared_effects)) {
     return;
   }
-  const bool has_blocked_part = is_abort && locks_.has_lock_waiter(transaction);
   if (has_lock) {
     const LogIndex prepare_index = latest_.get_locks().find_item(transaction)->index;
     executor_.execute_decision(attempt.request);
@@ -733,9 +725,8 @@ void RequestRules::run_decision(Attempt& attempt) {
   }
   // Without a lock, the prepare and its decision may both be pending, and a failover would replay
   // only the prepare. Any request that needs the decision committed expedites it.
-  replies_.queue_reply(attempt.get_address(),
-                       {.kind = ReplyKind::Committed, .is_contended = has_blocked_part},
-                       log_.get_last_index(), /*has_own_entry=*/has_lock);
+  replies_.queue_reply(attempt.get_address(), {.kind = ReplyKind::Committed}, log_.get_last_index(),
+                       /*has_own_entry=*/has_lock);
 }
 
 // T4. The decider may forget a transaction once no participant can ask about it again.

@@ -329,7 +329,7 @@ ControlCapture ControlState::begin_capture(LogIndex last_index) const {
     encode_fields(buffer, transaction, *lock);
   }
   encode_extensions(buffer);
-  // Replicas of cluster version 3 must decode the state, and compute the same hash.
+  // Replicas of 0.4.0 must decode the state, and compute the same hash.
   const bool encodes_split = !split_.split_hashes.empty() || role_index_ != 0;
   const bool encodes_damage = past_mismatches_.is_set() || !unreplayed_.is_empty() || encodes_split;
   if (fence_index_ != 0 || encodes_damage) {

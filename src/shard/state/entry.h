@@ -33,15 +33,15 @@ enum class EntryKind : std::uint8_t {
   ExpireClients = 8,       // ClientExpiryDetail.
   View = view_entry_kind,  // View.
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
-  FeatureLevel = 11,       // Only the previous release appends it. It changes no record.
+  FeatureLevel = 11,       // Only releases before 0.4.0 append it. It changes no record.
   Fence = 20,              // Empty (R11).
-  TermLeader = 22,         // TermLeader. Needs cluster version 4.
+  TermLeader = 22,         // TermLeader.
   HashMismatch = 24,       // HashMismatch, which replaces the previous one (D4).
   UnreplayedRequest = 25,  // UnreplayedRequest. The later entry with its id releases it (D7).
-  AssignDeadlines = 26,    // Empty (X8). Needs cluster version 4.
+  AssignDeadlines = 26,    // Empty (X8).
   Split = 27,              // SplitDetail (SP3).
-  Cut = 28,                // CutDetail (CB3). Needs cluster version 4.
-  SetRole = 29,            // RoleDetail (CB12). Needs cluster version 4.
+  Cut = 28,                // CutDetail (CB3).
+  SetRole = 29,            // RoleDetail (CB12).
 };
 
 // X4: an earlier entry has begun the record's removal.

@@ -30,8 +30,7 @@ void KeyDeadlineAssigner::queue_inherited_keys() {
 
 void KeyDeadlineAssigner::assign_deadlines() {
   queue_inherited_keys();
-  if (executor_.get_unassigned_keys().is_empty() || is_loading_ ||
-      !environment_.has_cluster_version(4)) {
+  if (executor_.get_unassigned_keys().is_empty() || is_loading_) {
     return;
   }
   const TimeBounds time = environment_.cluster_clock.get_bounds();

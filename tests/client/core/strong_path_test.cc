@@ -397,22 +397,6 @@ TEST_F(FailureConfirmationTest, StoresNoUnconfirmedFailure) {
   EXPECT_EQ(get_code(reply), std::nullopt);
 }
 
-TEST_F(TransactionTest, QueuesForContendedPartsInShardOrder) {
-  for (const ReceivedRequest& prepare : start_transaction()) {
-    EXPECT_FALSE(prepare.waits_for_lock);
-    send_reply(prepare, {.kind = ReplyKind::Committed, .outcome = ErrorCode::Conflict});
-  }
-  advance_time(5ms);
-  for (const ShardId shard : {ShardId{0}, ShardId{1}}) {
-    const ReceivedRequest prepare = take_request(RequestKind::Prepare);
-    EXPECT_EQ(prepare.shard, shard);
-    EXPECT_TRUE(prepare.waits_for_lock);
-    EXPECT_GT(prepare.timeout_ms, 1000);
-    send_reply(prepare, {.kind = ReplyKind::Committed});
-  }
-  EXPECT_FALSE(take_request(RequestKind::StrongWrite).waits_for_lock);
-}
-
 TEST_F(TransactionTest, DoublesLimitOfDecidersWaitWithEachRetry) {
   submit_request(
       make_write(Strong, 0).delete_record(make_key(1)).set_decider(make_key(1)).set_timeout(10s));
