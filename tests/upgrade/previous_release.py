@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import pytest
+from archive_times import parse_cuts
 from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY
 from manual_cluster import prepare_cluster, wait_until
 
@@ -47,3 +48,9 @@ def wait_for_version(cluster, expected_version, expected_outdated_nodes):
                 and status["outdated_nodes"] == expected_outdated_nodes)
 
     wait_until(has_version)
+
+
+def wait_for_standby(archive, standby):
+    cut = int(archive.wait_for_new_cut().removeprefix("cut:"))
+    wait_until(lambda: any(
+        number >= cut for _, number in parse_cuts(standby.run_client_command("standby", "status"))))

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import subprocess
+import sys
 import threading
 
 import pytest
@@ -16,6 +17,8 @@ from previous_release import (NEW_PROGRAM, OLD_PROGRAM, RELEASE_DIRECTORY, creat
                               requires_history, restart_node, wait_for_version)
 from resp_connection import RespConnection
 from tandemkv import Client
+from test_released_data import (FIRST_RELEASE, extract_archive, is_reported_as_duplicate,
+                                start_without_minority)
 
 pytestmark = requires_history
 
@@ -143,6 +146,33 @@ def test_old_programs_cannot_join_or_lower_the_version(cluster):
 
     restart_node(cluster, 3)
     wait_for_version(cluster, 5, [])
+
+
+def test_cluster_below_version_4_converts_keys_before_it_runs_a_keyed_request():
+    old_environment = make_client_environment(RELEASE_DIRECTORY, RELEASE_DIRECTORY / "build")
+    with prepare_cluster(name="released") as cluster:
+        extract_archive(FIRST_RELEASE, cluster.directory)
+        cluster.add_setting('checkpoint_interval = "3600s"')
+        cluster.program = OLD_PROGRAM
+        start_without_minority(cluster)  # Node 3 keeps the version at 3.
+        wait_until(lambda: cluster.try_command("set", "k", "f", "v", "--idempotency-key=k")[0] == 0)
+        # As after a run of 0.2.0: no shard is listed as unconverted, and no checkpoint has them.
+        keys = subprocess.check_output([sys.executable, "-Bc", (
+            "import sys, tandemkv; from make_killed_cluster import write_version_1_keys\n"
+            "with tandemkv.Client(sys.argv[1], default_timeout=30) as client:\n"
+            "    print(*write_version_1_keys(tandemkv, client.open_session(), 'unconverted'))"),
+            cluster.config_path], env=old_environment, cwd=SOURCE_DIRECTORY / "tests/upgrade",
+            text=True).split()
+        cluster.program = NEW_PROGRAM
+        for command in (["node", "check-stop", 1], ["get", "k", "f"]):
+            assert "is below cluster version 4" in cluster.get_error(*command)
+
+        cluster.kill_nodes(1, 2)
+        cluster.spawn_nodes(1, 2)
+        assert len(keys) == 3
+        with Client(cluster.config_path, default_timeout=30) as client:
+            for key in keys:
+                wait_until(lambda: is_reported_as_duplicate(client, key))
 
 
 def test_check_fails_while_a_drained_node_holds_the_version_back(cluster):

@@ -4,21 +4,14 @@ import contextlib
 
 import pytest
 from account_check import check_account
-from archive_support import Archive, wait_for_condition
-from archive_times import parse_cuts
+from archive_support import Archive
 from cluster_fixtures import BIN_DIRECTORY, SOURCE_DIRECTORY
 from load_process import LoadProcess, make_client_environment
 from previous_release import (NEW_PROGRAM, OLD_PROGRAM, RELEASE_DIRECTORY, create_old_cluster,
-                              requires_history, restart_node, wait_for_version)
+                              requires_history, restart_node, wait_for_standby, wait_for_version)
 from tandemkv import Client
 
 pytestmark = requires_history
-
-
-def wait_for_standby(archive, standby):
-    cut = int(archive.wait_for_new_cut().removeprefix("cut:"))
-    wait_for_condition(lambda: any(
-        number >= cut for _, number in parse_cuts(standby.run_client_command("standby", "status"))))
 
 
 @contextlib.contextmanager

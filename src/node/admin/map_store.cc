@@ -77,15 +77,16 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
   }
   request.get_field(map_key, cluster_version_field);
   submit_request(std::move(request), [this, callback = std::move(callback)](const Reply& reply) {
-    if (reply.is_ok()) {
-      node_.get_identity().raise_cluster_version(
-          static_cast<ClusterVersion>(reply.results.back().get_integer().value_or(0)));
-    }
+    const auto cluster_version = static_cast<ClusterVersion>(
+        reply.is_ok() ? reply.results.back().get_integer().value_or(0) : 0);
+    node_.get_identity().raise_cluster_version(cluster_version);
     if (reply.is_ok() && reply.results[1].value) {
       const std::optional<std::string>& nodes = reply.results[3].value;
       const std::optional<std::string>& full_nodes = reply.results[5].value;
-      const std::optional<std::string>& shards = reply.results[7].value;
-      const std::optional<std::string>& upgraded_nodes = reply.results[9].value;
+      // These two of an earlier cluster version must not undo upgrade_stored_map.
+      const bool is_upgraded = cluster_version >= min_cluster_version;
+      const auto shards = is_upgraded ? reply.results[7].value : std::nullopt;
+      const auto upgraded_nodes = is_upgraded ? reply.results[9].value : std::nullopt;
       ClusterMap map = node_.get_cluster_map();
       map.split = {};  // The layout omits it after a cancellation of the first split.
       MapLayout layout{map};
@@ -179,7 +180,7 @@ void MapStore::write_changes(const std::vector<MapChange>& changes, const Callba
     write_part(full_nodes_part, map.full_nodes);
     write_part(upgraded_nodes_part, map.upgraded_nodes, map.unused_shards);
     request.set_integer(map_key, cluster_version_field, map.cluster_version);
-    if (map.unconverted_shards != node_.get_cluster_map().unconverted_shards) {
+    if (!map.unconverted_shards.empty() || !node_.get_cluster_map().unconverted_shards.empty()) {
       write_part(unconverted_shards_part, map.unconverted_shards);
     }
     if (version == 1 || map.nodes != node_.get_cluster_map().nodes) {
