@@ -72,3 +72,21 @@ Without the list of unconverted shards for data of 0.2.0, `test_released_data.py
 
 - **J1** An older node would abort on a new entry. One that is down may return with the older program, but not after it has reported, since its data directory then has a later format. Clients of 0.3.3 test the keys of 0.1.0 themselves, and later ones do not.
 - **J2** An older program can still start on an empty disk, or on a node that the map does not list.
+
+## Version 5: the rolling upgrade starts at 0.4.0
+
+The version, not the release, decides: a rolling upgrade needs 0.4.0 at version 4, and anything older stops, installs and starts.
+
+| Option | Result |
+|---|---|
+| Keep mixed operation with 0.3.3 | Keeps 37 gates on version 4, and six known faults that only the old program could fix |
+| Let old data start at version 3, and rise as before | A node that is down keeps those faults for as long as it is down |
+| A node raises its stored map to 4 when it opens it, and refuses older programs | Chosen. No node of the old release can take part, so nobody has to report |
+
+Clients and commands refuse a node whose map is below 4, so `node check-stop`, the first step of the procedure, stops an upgrade from too old a cluster.
+[What ended by removal](../bugs/upgrade/mixed-operation-with-0.3.3.md) has the faults.
+
+- **Reports.** A metadata leader of 0.4.0 takes a version report from the inbox for its own version, and clears the list. So a node writes its report itself.
+- **Stored conflicts.** A conflict that 0.3.3 has found has no log entry. The code that honours and logs it stays, and its scenarios now inject that state.
+- **Cost.** A follower refuses an entry without a checksum that a leader of 0.4.0 still has from version 3, so an empty disk can wait for that leader's upgrade. Accepting it would bring back the [phantom entries](../bugs/damage/phantom-entry-in-known-run.md).
+- **Wrong guess.** `client_expiry_seconds` was first withheld from old clients, but they ignore fields at the end of a message.

@@ -685,6 +685,7 @@ TEST_P(MissedConflictScenario, LeaderReplaysNoIncompleteWriteOnRecordThatDiffers
   get_network().remove_filter(append_filter_);
 
   EXPECT_FALSE(wait_for_reply(reply).is_ok());
+  EXPECT_TRUE(wait_for_leader().get_state(first_shard).get_committed().get_unreplayed().is_empty());
   leader_->start_process();
 }
 

@@ -17,7 +17,4 @@ Clients of 0.4.0 do not, and nothing in a directory of 0.3.3 says whether the se
 Only a cluster whose map has no `founding_disks` waits, since 0.1.0 has created it. In any other, only a restore can have added an old record, and it has converted that.
 So an unavailable shard holds the version back only in the former.
 
-**Limit.** A new client that starts before the rise, against the procedure, can still miss such a key.
-
-**Tests.** `test_version_waits_for_keys_that_the_previous_release_has_not_converted`, which applied the key again before the fix,
-`ClusterVersionScenario.WaitsForConversionOfEveryShard`, and the mutation `J1_raise_before_conversion`.
+**Since 0.5.0** the search [precedes every keyed request](mixed-operation-with-0.3.3.md). Before, a new client that started before the rise could still miss such a key.
