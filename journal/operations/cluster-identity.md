@@ -60,3 +60,15 @@ its compare-and-set.
 - **N5** Disks of 0.1.0 have no id, and all must get the same one.
 - **N6** A copy of the whole cluster that is put back has the same id, but lacks writes that the sessions have seen.
 - **N7** The file may be outdated, but so may the disk.
+
+## Why the upgrade from 0.1.0 cannot check a disk
+
+It accepts one disk for each node that has the right cluster name, node id and placement, exactly as 0.1.0 did at every start. These options were compared by reasoning, and none was built.
+
+| Option | Result |
+|---|---|
+| Compare the random boot ids in the replicas' views | A common one proves the same cluster. But a disk that was down while the others rebooted has none in common either, so a foreign disk with a higher term looks like the only one with the newest writes |
+| Compare the cells before serving (D4) | A scrub needs a leader, and a foreign one has replaced the others' last entries by then. The conflict also ends only with all members, so no minority could stay down |
+| Require the runtime marker | Refuses every upgrade that includes a reboot. A disk without it is already unverified (V1) |
+
+So no check separates the two cases. `shard compare` after the upgrade reports a foreign follower.

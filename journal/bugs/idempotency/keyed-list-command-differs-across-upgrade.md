@@ -13,3 +13,7 @@ Found by a model-labelled tester of partitions.
 **Outcome.** The repeat tells whether the first send was applied, and never applies it again. The upgrade steps in CHANGELOG.md now list all such commands. `list_block_repeat_across_gateway_upgrade.py` checks that list, and the script above is expected to fail.
 
 **Since 0.4.0.** Programs of 0.2.0 no longer run beside later ones, but a stored outcome outlives its gateway. After a stop and an upgrade, 18 of the 20 repeats of the script still differ. `docs/upgrade.md` has the step.
+
+**Still open in 0.5.0.** `Plan::legacy_plan` shows that a fix is possible, but it was not built. It needs 0.2.0's translation of about a dozen commands.
+Built in advance, as for 0.3.3, that would translate every keyed block with a push or a deletion twice, and keep it from being merged. Built on demand, it needs a copy of each block's commands.
+`tests/upgrade/test_gateway_upgrade.py` keeps a later release from adding such a difference.

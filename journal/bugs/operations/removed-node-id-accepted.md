@@ -12,3 +12,16 @@ The ids are not part of the map itself, since a node that got its map from an ol
 **Cost.** One field per removal. The id of an added node that an earlier release removed is still accepted.
 
 **Test.** `test_removed_id_cannot_be_added_again`.
+
+## An id that a release before 0.3.1 removed
+
+No fix exists. These options were compared by reasoning, and none was built.
+
+| Option | Result |
+|---|---|
+| Find the removal | The map of those releases has only the present nodes, and their logs have been compacted. Ids are not consecutive, so a gap proves nothing |
+| Ask the nodes whether a view names the id | A node that answers has followed the map. The one that has missed the removal is down |
+| Refuse `node add` while a node has not run this release | Prevents the replacement of a dead node during every upgrade, and a node's old disk can still return later |
+
+The addition is the same event as a drained node that is wiped and undrained, which is permitted. The empty node is excluded (V3), and once verified it has a later log than any replica that missed the removal, so it refuses that one its vote.
+`FormerReplicaScenario.DeposedLeaderCommitsNothingWithOldDiskAndEmptiedFormerVoter` has such a former voter.
