@@ -2,7 +2,9 @@
 """Logs a player in, and saves their progress until they log in on another server."""
 
 import argparse
+import re
 import secrets
+from urllib.parse import quote
 
 from tandemkv import Client, ConditionFailedError, Request, Session
 
@@ -12,7 +14,9 @@ class Login:
 
     def __init__(self, session: Session, player: str) -> None:
         self.session = session
-        self.login_key, self.player_key = f"{{player:{player}}}:login", f"player:{player}"
+        # A brace in the name would give the two keys different tags.
+        self.player_key = "player:" + re.sub("[%:{}]", lambda match: quote(match[0]), player)
+        self.login_key = f"login:{{{self.player_key}}}"
         self.token = secrets.token_hex().encode()
         session.execute_request(Request().set_field(self.login_key, "owner", self.token))
 

@@ -2,6 +2,7 @@
 """Queues a player, or forms matches of queued players with neighboring ratings."""
 
 import argparse
+import contextlib
 import uuid
 
 from tandemkv import Client, ConditionFailedError, Range, Request, Session
@@ -13,6 +14,13 @@ QUEUE_FIELD = "players"
 def join_queue(session: Session, player: str, rating: float) -> None:
     session.execute_request(Request(decider=QUEUE_KEY).require_absent(f"player:{player}", "match")
                             .set_score(QUEUE_KEY, QUEUE_FIELD, player, rating))
+
+
+def leave_queue_if_matched(session: Session, player: str) -> None:
+    with contextlib.suppress(ConditionFailedError):
+        session.execute_request(
+            Request(decider=QUEUE_KEY).require_exists(f"player:{player}", "match")
+            .remove_member(QUEUE_KEY, QUEUE_FIELD, player))
 
 
 def form_match(session: Session, player_count: int) -> list[str] | None:
@@ -27,6 +35,7 @@ def form_match(session: Session, player_count: int) -> list[str] | None:
         request = Request(decider=QUEUE_KEY)
         for player in players:
             (request.require_member(QUEUE_KEY, QUEUE_FIELD, player)
+             .require_absent(f"player:{player}", "match")
              .remove_member(QUEUE_KEY, QUEUE_FIELD, player)
              .add_member(match_key, "players", player)
              .set_field(f"player:{player}", "match", match_key))
@@ -34,7 +43,9 @@ def form_match(session: Session, player_count: int) -> list[str] | None:
             session.execute_request(request)
             return players
         except ConditionFailedError:
-            continue  # Another matchmaker has taken one of them.
+            # A matchmaker of this queue or of another has taken one of them.
+            for player in players:
+                leave_queue_if_matched(session, player)
 
 
 def main() -> None:

@@ -193,7 +193,7 @@ void replace_largest_record(CaseRunner& runner, Key key) {
 void expire_huge_record(CaseRunner& runner, Key key) {
   fill_record(runner, key, 4'000'000);
   runner.execute_request(Request().get_field(key, make_name(0)), expect_value("value"));
-  runner.execute_request(Request().set_expiry(key, std::chrono::milliseconds(0)));
+  runner.execute_request(Request().add_operation({OperationKind::ExpireAfter, key}));
   runner.execute_request(Request().count_prefix(key, ""), expect_integer(0));
 }
 

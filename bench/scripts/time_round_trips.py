@@ -10,7 +10,7 @@ from typing import Any
 
 import harness
 
-PLAYER_KEY, LOCK_KEY, FENCE_KEY = "player:ada", "{player:ada}:login", "{player:ada}:fence"
+PLAYER_KEY, LOCK_KEY, FENCE_KEY = "player:ada", "login:{player:ada}", "fence:{player:ada}"
 TOKEN = "token"
 LOCK_SECONDS = 3600
 # In round trips. The previous request's entries and decisions have then committed.

@@ -111,7 +111,7 @@ BUILDERS = [
     Builder("append_element", "append", "appends to a list, and keeps its last capacity elements",
             [KEY, FIELD, ELEMENT, make_integer("capacity")]),
     Builder("delete_record", "delete_record", "deletes every field and the deadline", [KEY]),
-    Builder("set_expiry", "expire_after", "sets the record's time to live; 0 deletes the record",
+    Builder("set_expiry", "expire_after", "sets the record's time to live, which must be positive",
             [KEY, Parameter("time_to_live", "duration", "integer")]),
     Builder("clear_expiry", "expire_at", "removes the record's deadline", [KEY]),
     Builder("get_field", "get", "reads the value, or the elements of a list", [KEY, FIELD]),

@@ -52,7 +52,7 @@ def generate_dotnet() -> Files:
 def generate_go() -> Files:
     types = {"name": "string", "value": "[]byte", "integer": "int64", "decimal": "int64",
              "duration": "time.Duration", "score": "float64", "range": "Range"}
-    conversions = {"decimal": "strconv.FormatInt({}, 10)", "duration": "toMilliseconds({})",
+    conversions = {"decimal": "strconv.FormatInt({}, 10)", "duration": "toTimeToLive({})",
                    "FieldType": "int64({})", "Direction": "int64({})", "ScoreFlag": "int64({})"}
     prefixes = {"ErrorCode": "err_", "OperationKind": "operation_"}
     lines = [f"// {NOTICE}", "", "package tandemkv", "", "import (", '\t"strconv"', '\t"time"', ")",

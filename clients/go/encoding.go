@@ -49,6 +49,15 @@ func toMilliseconds(duration time.Duration) int64 {
 	return divideDuration(duration, time.Millisecond)
 }
 
+// toTimeToLive returns an invalid value below 1 ms. Such a duration is a constant without a unit,
+// and would delete a lock or an idempotency key at once.
+func toTimeToLive(duration time.Duration) int64 {
+	if duration < time.Millisecond {
+		return -1
+	}
+	return toMilliseconds(duration)
+}
+
 // outcome is the result of a call. It has either reply or failure.
 type outcome struct {
 	reply         *Reply

@@ -319,9 +319,9 @@ func (request *Request) DeleteRecord(key string) *Request {
 	return addOperation(request, OperationDeleteRecord, key, "", "", 0, 0)
 }
 
-// SetExpiry sets the record's time to live; 0 deletes the record.
+// SetExpiry sets the record's time to live, which must be positive.
 func (request *Request) SetExpiry(key string, timeToLive time.Duration) *Request {
-	return addOperation(request, OperationExpireAfter, key, "", "", toMilliseconds(timeToLive), 0)
+	return addOperation(request, OperationExpireAfter, key, "", "", toTimeToLive(timeToLive), 0)
 }
 
 // ClearExpiry removes the record's deadline.

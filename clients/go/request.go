@@ -6,11 +6,12 @@ import (
 )
 
 // Request is a list of operations that run in order and take effect all together or not at all.
-// Its methods copy their arguments. The zero value is an empty strong request.
+// Its methods copy their arguments. The zero value is an empty strong request. A copy of a Request
+// is independent of the original.
 type Request struct {
 	isCausal   bool
-	options    []byte
-	operations []byte
+	options    sharedBuffer
+	operations sharedBuffer
 }
 
 // NewRequest returns a strong request.
@@ -38,7 +39,7 @@ func (request *Request) SetIdempotencyKey(key string) *Request {
 // SetIdempotencyKeyFor is SetIdempotencyKey with another time to live.
 func (request *Request) SetIdempotencyKeyFor(key string, timeToLive time.Duration) *Request {
 	return request.SetIdempotencyKey(key).
-		addOption(optionIdempotencyTimeToLiveMs, toMilliseconds(timeToLive), "")
+		addOption(optionIdempotencyTimeToLiveMs, toTimeToLive(timeToLive), "")
 }
 
 // AddOperation adds any operation. A false condition skips skipCount operations, if that is not 0.
@@ -49,12 +50,12 @@ func (request *Request) AddOperation(kind OperationKind, key string, field strin
 
 // AddOperations adds the operations of other, but none of its options.
 func (request *Request) AddOperations(other *Request) *Request {
-	request.operations = append(request.operations, other.operations...)
+	request.operations.setBytes(append(request.operations.getAppendable(), other.operations.bytes...))
 	return request
 }
 
 func (request *Request) addOption(kind option, integer int64, text string) *Request {
-	request.options = appendOption(request.options, kind, integer, text)
+	request.options.setBytes(appendOption(request.options.getAppendable(), kind, integer, text))
 	return request
 }
 
@@ -70,22 +71,23 @@ func appendOperation[Bytes byteSequence](output []byte, kind OperationKind, key,
 
 func addOperation[Bytes byteSequence](request *Request, kind OperationKind, key, field string,
 	value Bytes, integer int64, skipCount uint32) *Request {
-	request.operations = appendOperation(request.operations, kind, key, field, value, integer,
-		skipCount, argumentNone)
+	request.operations.setBytes(appendOperation(request.operations.getAppendable(), kind, key, field,
+		value, integer, skipCount, argumentNone))
 	return request
 }
 
 func addScoreOperation(request *Request, kind OperationKind, key, field, member string,
 	integer int64, score float64) *Request {
-	request.operations = appendScore(
-		appendOperation(request.operations, kind, key, field, member, integer, 0, argumentScore),
-		score)
+	output := appendOperation(request.operations.getAppendable(), kind, key, field, member, integer, 0,
+		argumentScore)
+	request.operations.setBytes(appendScore(output, score))
 	return request
 }
 
 func addRangeOperation(request *Request, kind OperationKind, key, field, value string,
 	integer int64, selection Range) *Request {
-	output := appendOperation(request.operations, kind, key, field, value, integer, 0, argumentRange)
+	output := appendOperation(request.operations.getAppendable(), kind, key, field, value, integer, 0,
+		argumentRange)
 	output = appendNumber(output, selection.unit)
 	output = appendBound(appendBound(output, selection.minimum), selection.maximum)
 	output = appendBytes(appendNumber(output, selection.direction), selection.cursor)
@@ -93,7 +95,7 @@ func addRangeOperation(request *Request, kind OperationKind, key, field, value s
 		selection.limit = math.MaxInt64
 	}
 	output = appendNumber(appendNumber(output, selection.offset), selection.limit)
-	request.operations = appendFlag(output, selection.deletesEmptyList)
+	request.operations.setBytes(appendFlag(output, selection.deletesEmptyList))
 	return request
 }
 

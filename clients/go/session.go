@@ -41,7 +41,7 @@ func (session *Session) submitRequest(call *PendingCall, request *Request) *Pend
 	if request.isCausal {
 		kind = commandCausalRequest
 	}
-	return session.startCall(call, kind, request.options, request.operations)
+	return session.startCall(call, kind, request.options.bytes, request.operations.bytes)
 }
 
 // FlushWrites waits until the session's earlier writes are committed.

@@ -19,7 +19,17 @@ constexpr auto login_lifetime = renewal_interval + 60s;
 constexpr std::int64_t initial_coins = 100;
 constexpr std::int64_t channel_capacity = 100;
 
-std::string get_player_key(const std::string& name) { return "player:" + name; }
+// A brace in the name would give the player's records different tags.
+std::string get_player_key(const std::string& name) {
+  static const std::map<char, std::string> escapes{
+      {'%', "%25"}, {':', "%3A"}, {'{', "%7B"}, {'}', "%7D"}};
+  std::string key = "player:";
+  for (const char character : name) {
+    const auto escape = escapes.find(character);
+    key += escape != escapes.end() ? escape->second : std::string(1, character);
+  }
+  return key;
+}
 std::string get_auction_key(const std::string& auction) { return "auction:" + auction; }
 
 void add_withdrawal(Request& request, const std::string& key, const std::string& field,
@@ -44,8 +54,8 @@ Status add_purchase(Request& request, const std::string& key, const std::string&
 Player::Player(tandemkv::Client& client, const std::string& name)
     : name_(name),
       key_(get_player_key(name)),
-      lock_key_("{" + key_ + "}:login"),
-      fence_key_("{" + key_ + "}:fence"),
+      lock_key_("login:{" + key_ + "}"),
+      fence_key_("fence:{" + key_ + "}"),
       session_(client, name) {}
 
 Request Player::make_fenced_request(Consistency consistency) const {

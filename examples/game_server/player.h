@@ -12,8 +12,8 @@ namespace game {
 // The game's rules. Records:
 //
 //   player:NAME          position, coins, item:ITEM (a count), offer:ITEM (a price), escrow:AUCTION
-//   {player:NAME}:login  owner; this lock expires unless its game server renews it
-//   {player:NAME}:fence  token of the last login; it has no deadline, so its test needs no clock
+//   login:{player:NAME}  owner; this lock expires unless its game server renews it
+//   fence:{player:NAME}  token of the last login; it has no deadline, so its test needs no clock
 //   channel:NAME         messages, a capped list
 //   auction:NAME         seller, item, price, bidder, and open until it closes
 class Player {

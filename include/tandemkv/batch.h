@@ -24,7 +24,8 @@
  *
  * A report is an event of the kind TANDEMKV_EVENT_LOST_WRITES, _RESOLVED or _WARNING. The next one
  * follows TANDEMKV_COMMAND_FINISH_REPORT. A report that is never finished goes to standard error.
- * The exit of the process closes every open client. */
+ * The exit of the process gives submitted requests 2 s, and closes every open client. No event
+ * follows TANDEMKV_EVENT_CLOSED. */
 #ifndef TANDEMKV_BATCH_H
 #define TANDEMKV_BATCH_H
 

@@ -73,6 +73,7 @@ class Request {
   Request& append_element(std::string_view key, std::string_view field, std::string_view element,
                           std::int64_t capacity);
   Request& delete_record(std::string_view key);
+  // The request is invalid unless time_to_live is positive.
   Request& set_expiry(std::string_view key, std::chrono::milliseconds time_to_live);
   Request& clear_expiry(std::string_view key);
 

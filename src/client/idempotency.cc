@@ -24,8 +24,8 @@ Status validate_idempotency_key(const IdempotencyKey& key) {
                       max_idempotency_key_bytes);
   }
   if (key.time_to_live.count() <= 0) {
-    return make_error(invalid, "time_to_live of idempotency key {} is {} ms; expected at least 1",
-                      quote_bytes(key.key), key.time_to_live.count());
+    return make_error(invalid, "time_to_live of idempotency key {} is below 1 ms",
+                      quote_bytes(key.key));
   }
   return {};
 }

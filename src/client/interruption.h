@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/check.h"
+#include "common/types.h"
 #include "tandemkv/client.h"
 #include "tandemkv/reply.h"
 
@@ -24,6 +25,8 @@ using InterruptionHandler = std::function<void(SessionId, const ReplyCallback&, 
 struct Interruption {
   RequestNumber number = 0;
   ErrorCode code = ErrorCode::Ok;
+  // The first request that fails after this time causes a warning.
+  Instant warning_time = Instant::max();
 
   // Returns the error of those requests. Only a loss is RolledBack, since that code makes an
   // application reload its state, which would add to an overload.

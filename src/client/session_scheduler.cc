@@ -151,8 +151,15 @@ void SessionScheduler::enqueue_task(Task& task) {
   }
   queued_count_ += task.session->tasks.empty() ? 0 : 1;
   task.session->tasks.push_back(task);
-  for (const Interruption& interruption : task.session->undelivered_interruptions) {
+  for (Interruption& interruption : task.session->undelivered_interruptions) {
     COVER_BRANCH("L2_submitted_before_delivery");
+    if (context_.get_time() >= interruption.warning_time) {
+      interruption.warning_time = Instant::max();
+      get_warning_handler(context_.options)(fmt::format(
+          "all requests of session {} fail until the program reads the error of request {} or of a "
+          "later one",
+          task.session->id, interruption.number));
+    }
     mark_follower(task, interruption);
   }
 }
@@ -551,7 +558,8 @@ void SessionScheduler::answer_caller(Task& task, Reply reply) {
 // task need not be the first: it can time out, or be refused, while an earlier one still runs.
 void SessionScheduler::interrupt_session(Task& task, ErrorCode code) {
   SessionState& session = *task.session;
-  const Interruption interruption{task.number, code};
+  constexpr Duration warning_delay = std::chrono::seconds(10);
+  const Interruption interruption{task.number, code, context_.get_time() + warning_delay};
   for (auto follower = std::next(session.tasks.iterator_to(task)); follower != session.tasks.end();
        ++follower) {
     COVER_BRANCH("L2_queued_behind_interruption");

@@ -121,7 +121,7 @@ class SessionScheduler final : private WriteListener {
   void fail_task(Task& task, Status status);
   void record_reply(const Task& task, const Reply& reply);
   void answer_caller(Task& task, Reply reply);
-  static void interrupt_session(Task& task, ErrorCode code);
+  void interrupt_session(Task& task, ErrorCode code);
   static void mark_follower(Task& task, const Interruption& interruption);
   void release_task(Task& task);
 

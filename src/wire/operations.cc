@@ -46,7 +46,9 @@ std::string find_violation(const Operation& operation) {
     return fmt::format("element_count={} is negative", operation.integer);
   }
   if (operation.integer < 0 && traits.integer == ExpiryTime) {
-    return fmt::format("expiry time of {} ms is negative", operation.integer);
+    return operation.kind == OperationKind::ExpireAfter
+               ? "the time to live is below 1 ms; delete_record deletes a record at once"
+               : fmt::format("expiry time of {} ms is negative", operation.integer);
   }
   // The stored value, which also holds a failure's message, must be one that a restore can set.
   if (operation.kind == OperationKind::StoreOutcome &&

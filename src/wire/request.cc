@@ -77,7 +77,9 @@ Request& Request::delete_record(std::string_view key) {
 }
 
 Request& Request::set_expiry(std::string_view key, std::chrono::milliseconds time_to_live) {
-  return add_operation({OperationKind::ExpireAfter, key, {}, {}, time_to_live.count()});
+  // An unset duration must not delete the record, so it becomes a value that validation refuses.
+  const std::int64_t time_to_live_ms = time_to_live.count() != 0 ? time_to_live.count() : -1;
+  return add_operation({OperationKind::ExpireAfter, key, {}, {}, time_to_live_ms});
 }
 
 Request& Request::clear_expiry(std::string_view key) {

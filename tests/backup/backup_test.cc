@@ -517,7 +517,7 @@ TEST(ScanTest, OmitsExpiredRecords) {
   Session session = client.open_session();
   execute_request(session, Request()
                                .set_field("expired", "field", "1")
-                               .set_expiry("expired", 0ms)
+                               .add_operation({OperationKind::ExpireAfter, "expired"})
                                .set_field("expiring", "field", "1")
                                .set_expiry("expiring", 1h));
   EXPECT_EQ(cluster.run_command({"scan"}).output, "expiring\n");

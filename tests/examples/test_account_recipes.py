@@ -3,6 +3,7 @@ import contextlib
 import os
 import subprocess
 import sys
+import urllib.parse
 
 import pytest
 
@@ -47,10 +48,18 @@ def test_second_login_ends_the_first(cluster):
             assert second.stdout.readline() == "logged in\n"
             assert first.stdout.read() == "logged in elsewhere\n"
             assert second.poll() is None
-            cluster.run_client_command("set", "{player:eve}:login", "owner", "third")
+            cluster.run_client_command("set", "login:{player:eve}", "owner", "third")
             saves = cluster.run_client_command("increment", "player:eve", "saves", "0")
             assert second.stdout.read() == "logged in elsewhere\n"
     assert cluster.run_client_command("get", "player:eve", "saves") == saves
+
+
+@pytest.mark.parametrize("name", ["{Clan}Bob", "a}b", "{x}", "{y}z"])
+def test_login_saves_for_a_name_with_braces(cluster, name):
+    key = "player:" + urllib.parse.quote(name)
+    with keep_example_running("login_takeover.py", cluster, name, "--save-interval=0.01") as login:
+        while cluster.run_client_command("increment", key, "saves", "0") == "0\n":
+            assert login.poll() is None, login.stdout.read()
 
 
 def test_guild_chat_shows_stored_and_new_messages_once(cluster):
@@ -145,6 +154,13 @@ def test_concurrent_matchmakers_put_each_player_in_one_match(cluster):
     matches = "".join(run_concurrently("matchmaking.py", cluster, [["match", "2"]] * 4))
     assert sorted(matches.splitlines()) == ["p0 p1", "p2 p3", "p4 p5", "p6 p7"]
     assert run_example("matchmaking.py", cluster, "join", "p0", "1") == "player p0 is in a match\n"
+
+
+def test_player_of_two_queues_joins_one_match(cluster):
+    for player in ("ada", "bob", "cid"):
+        run_example("matchmaking.py", cluster, "join", f"twice-{player}", str(ord(player[0]) - 200))
+    cluster.run_client_command("set", "player:twice-ada", "match", "match:of-another-queue")
+    assert run_example("matchmaking.py", cluster, "match", "2") == "twice-bob twice-cid\n"
 
 
 def test_attachment_is_sent_and_claimed_once(cluster):

@@ -70,7 +70,7 @@ def test_former_server_writes_nothing_after_a_takeover(make_cluster):
     with start_game_server(cluster) as first, start_game_server(cluster) as second:
         first.require_ok("ada login", "bob login", "bob buy potion", "bob offer potion 1",
                          "bob auction lot1 potion", "bob buy potion", "ada buy sword")
-        cluster.run_client_command("set-expiry", "{player:ada}:login", "0")
+        cluster.run_client_command("set-expiry", "login:{player:ada}", "0")
         first.require_ok("ada move 1,1")  # Only a login replaces the token.
         second.require_ok("ada login")
         first.require_refusal("ada move 2,2", "ada buy potion", "ada offer sword 1",
@@ -94,7 +94,7 @@ def test_former_server_restores_no_write_after_a_takeover(lossy_cluster):
     with start_game_server(lossy_cluster) as first, start_game_server(lossy_cluster) as second:
         first.require_ok("ada login", "ada say town hello", "ada move 1,2")
         lossy_cluster.restart_node(1)
-        lossy_cluster.run_client_command("set-expiry", "{player:ada}:login", "0")
+        lossy_cluster.run_client_command("set-expiry", "login:{player:ada}", "0")
         second.require_ok("ada login")
         messages = second.run_line("ada read town")
         first.require_refusal("ada logout")
@@ -124,7 +124,7 @@ def test_login_lock_and_order_key_last_as_documented(lossy_cluster):
         start_time_ms = time.time() * 1000
         server.require_ok("ada login")
         # A command in the next 20 s renews nothing, and 60 idle seconds may follow it.
-        assert read_deadline_ms("{player:ada}:login") > start_time_ms + 75_000
+        assert read_deadline_ms("login:{player:ada}") > start_time_ms + 75_000
         assert server.run_line("ada order 77 sword").startswith("ok")
         keys = session.execute_request(Request().scan_keys("idempotency:v2:")).results[0].elements
         (order_key,) = [key for key in keys if b"order:77" in key]

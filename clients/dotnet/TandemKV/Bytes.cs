@@ -22,5 +22,7 @@ namespace TandemKV
             new Bytes(null, new ArraySegment<byte>(data ?? throw new ArgumentNullException(nameof(data))));
 
         public static implicit operator Bytes(ArraySegment<byte> data) => new Bytes(null, data);
+
+        internal Bytes Copy() => Data.Array == null ? this : Data.ToArray();
     }
 }

@@ -5,7 +5,7 @@ namespace TandemKV
 {
     /// <summary>
     /// Configures a client. Null selects the default. The callbacks run one at a time on the thread
-    /// pool, and may use the client. If one throws, its report goes to standard error.
+    /// pool, may be async, and may use the client. If one throws, its report goes to standard error.
     /// </summary>
     public sealed class ClientOptions
     {

@@ -183,22 +183,14 @@ namespace TandemKV
             }
             else
             {
-                ThreadPool.QueueUserWorkItem(RunReport, next);
+                new CallbackContext(FinishReport).Post(report => handleReport((Event)report), next);
             }
         }
 
-        private void RunReport(object report)
+        private void FinishReport(Exception failure)
         {
-            string failure = "";
-            try
-            {
-                handleReport((Event)report);
-            }
-            catch (Exception exception)
-            {
-                failure = exception.ToString();
-            }
-            SendCommand(CommandKind.FinishReport, 0, new ArraySegment<byte>(Encoding.UTF8.GetBytes(failure)));
+            byte[] description = Encoding.UTF8.GetBytes(failure?.ToString() ?? "");
+            SendCommand(CommandKind.FinishReport, 0, new ArraySegment<byte>(description));
         }
     }
 }

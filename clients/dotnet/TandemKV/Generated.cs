@@ -270,7 +270,7 @@ namespace TandemKV
         public Request DeleteRecord(Bytes key) =>
             AddOperation(OperationKind.DeleteRecord, key, "", "", 0, 0);
 
-        /// <summary>Sets the record's time to live; 0 deletes the record.</summary>
+        /// <summary>Sets the record's time to live, which must be positive.</summary>
         public Request SetExpiry(Bytes key, TimeSpan timeToLive) =>
             AddOperation(OperationKind.ExpireAfter, key, "", "", ToMilliseconds(timeToLive), 0);
 

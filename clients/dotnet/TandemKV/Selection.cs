@@ -38,10 +38,10 @@ namespace TandemKV
         };
 
         public static Selection SelectNamesFrom(Bytes minimum) =>
-            new Selection { unit = RangeUnit.Name, minimum = new Bound { IsPresent = true, Name = minimum } };
+            new Selection { unit = RangeUnit.Name, minimum = new Bound { IsPresent = true, Name = minimum.Copy() } };
 
         public static Selection SelectNames(Bytes minimum, Bytes maximum) =>
-            SelectNamesFrom(minimum).Copy(copy => copy.maximum = new Bound { IsPresent = true, Name = maximum });
+            SelectNamesFrom(minimum).Copy(copy => copy.maximum = new Bound { IsPresent = true, Name = maximum.Copy() });
 
         public Selection ExcludeMinimum() => Copy(copy => copy.minimum.IsExclusive = true);
 
@@ -50,7 +50,7 @@ namespace TandemKV
         public Selection WithDirection(Direction value) => Copy(copy => copy.direction = value);
 
         /// <summary>Continues after the page whose result has this value.</summary>
-        public Selection WithCursor(Bytes value) => Copy(copy => copy.cursor = value);
+        public Selection WithCursor(Bytes value) => Copy(copy => copy.cursor = value.Copy());
 
         public Selection WithOffset(long itemCount) => Copy(copy => copy.offset = itemCount);
 

@@ -1,11 +1,9 @@
 "use strict";
 
-const { setImmediate: waitForNextTurn } = require("node:timers/promises");
-
 // Reading one of these shows that the program has the error.
 const ERROR_PROPERTIES = ["name", "message", "stack", "code", "isInterruption", "lostWrites"];
 
-// Returns a function that runs deliver once, and makes each of ERROR_PROPERTIES call it first.
+// Makes the first use of any of ERROR_PROPERTIES run deliver.
 function deliverOnRead(failure, deliver) {
   const values = Object.fromEntries(ERROR_PROPERTIES.map((name) => [name, failure[name]]));
   // A frozen error keeps its accessors.
@@ -29,24 +27,20 @@ function deliverOnRead(failure, deliver) {
       },
     });
   }
-  return deliverOnce;
 }
 
 class PendingCall {
   #session; // Null for a call of the client.
-  #followsInterruption; // The interrupting reply preceded the submission.
-  #deliverFailure = null;
   #event = null;
   #listeners = [];
 
-  constructor(session, requestNumber, followsInterruption) {
+  constructor(session, requestNumber) {
     this.#session = session;
-    this.#followsInterruption = followsInterruption;
     this.requestNumber = requestNumber;
   }
 
   static startCall(connection, kind, targetId, data, options) {
-    return new PendingCall(null, 0, false)._start(connection, kind, targetId, data, options);
+    return new PendingCall(null, 0)._start(connection, kind, targetId, data, options);
   }
 
   get hasReply() {
@@ -58,15 +52,8 @@ class PendingCall {
     if (reply) {
       return reply;
     }
-    // A rejection delivers nothing, since a timeout may have won a Promise.race. But an error that
-    // the program catches and does not read must not block the session forever. A call that
-    // follows the interruption fails at once, before any timeout, so its rejection delivers.
-    if (this.#followsInterruption && this.#deliverFailure) {
-      // In a turn of its own, no other continuation runs between the delivery and the handler.
-      await waitForNextTurn();
-      options?.signal?.throwIfAborted();
-      this.#deliverFailure();
-    }
+    // A rejection delivers no interruption: a timeout may have won a Promise.race, or the only
+    // handler may be the empty one of a promise that the program awaits later.
     throw failure;
   }
 
@@ -105,7 +92,7 @@ class PendingCall {
   #complete(event) {
     const { failure } = event;
     if (failure?.interruptedBy) {
-      this.#deliverFailure = deliverOnRead(failure, () => this.#session._deliverFailure(failure));
+      deliverOnRead(failure, () => this.#session._deliverFailure(failure));
       if (failure.interruptedBy === this.requestNumber) {
         this.#session._addInterruption(this.requestNumber, event.lostWrites);
       }

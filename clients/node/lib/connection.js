@@ -8,6 +8,23 @@ const { CommandKind, ErrorCode, EventKind, batchVersion } = require("./generated
 
 const MAX_SPARE_BYTES = 4 << 20;
 
+// The submissions of the connections that have commands. No tick follows process.exit.
+const dueSubmissions = new Set();
+let isExiting = false;
+process.on("exit", () => {
+  isExiting = true;
+  dueSubmissions.forEach((submit) => submit());
+});
+
+function scheduleSubmission(submit) {
+  if (isExiting) {
+    submit();
+  } else {
+    dueSubmissions.add(submit);
+    process.nextTick(submit);
+  }
+}
+
 function makeClosedEvent() {
   return {
     reply: null,
@@ -48,7 +65,7 @@ class Connection {
         .writeBytes(data),
     );
     if (isFirst) {
-      process.nextTick(() => this.#submitCommands());
+      scheduleSubmission(this.#submitCommands);
     }
   }
 
@@ -68,7 +85,8 @@ class Connection {
     return this.#closure;
   }
 
-  #submitCommands() {
+  #submitCommands = () => {
+    dueSubmissions.delete(this.#submitCommands);
     if (this.#channel !== null) {
       native.submitBatch(this.#channel, this.#commands.getContent());
       this.#updateReference();
@@ -77,7 +95,7 @@ class Connection {
     if (this.#commands.buffer.length > MAX_SPARE_BYTES) {
       this.#commands = new Encoder();
     }
-  }
+  };
 
   #updateReference() {
     const isReferenced = this.#isClosing || this.#calls.size > 0;

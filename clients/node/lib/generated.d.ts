@@ -154,7 +154,7 @@ export class RequestBuilder {
   appendElement(key: Bytes, field: Bytes, element: Bytes, capacity: Integer): this;
   /** Deletes every field and the deadline. */
   deleteRecord(key: Bytes): this;
-  /** Sets the record's time to live; 0 deletes the record. */
+  /** Sets the record's time to live, which must be positive. */
   setExpiry(key: Bytes, timeToLive: number): this;
   /** Removes the record's deadline. */
   clearExpiry(key: Bytes): this;

@@ -1,11 +1,18 @@
 "use strict";
 
+const { isUint8Array } = require("node:util").types;
 const { Direction, RangeUnit } = require("./generated");
 
 const NO_LIMIT = 2n ** 63n - 1n;
 
+// The encoder refuses any value other than a string or a Uint8Array.
+function copyBytes(value) {
+  return isUint8Array(value) ? Buffer.from(value) : value;
+}
+
 function makeBound(members) {
-  return { integer: 0, score: 0, name: "", ...members };
+  const bound = { integer: 0, score: 0, name: "", ...members };
+  return { ...bound, name: copyBytes(bound.name) };
 }
 
 function writeBound(output, bound, isExclusive) {
@@ -74,7 +81,7 @@ class Range {
   }
 
   withCursor(cursor) {
-    return this.#copy({ cursor });
+    return this.#copy({ cursor: copyBytes(cursor) });
   }
 
   withOffset(offset) {

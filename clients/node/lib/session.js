@@ -59,7 +59,7 @@ class Session {
   }
 
   #startCall(kind, data, options) {
-    const call = new PendingCall(this, this.#lastRequestNumber + 1, this.#interruptions?.size > 0);
+    const call = new PendingCall(this, this.#lastRequestNumber + 1);
     call._start(this.#connection, kind, this.#id, data, options);
     ++this.#lastRequestNumber;
     return call;

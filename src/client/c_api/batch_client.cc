@@ -122,6 +122,7 @@ void BatchClient::run_client(std::uint64_t call_id, const std::string& config,
   state_change_.wait(lock, [this] { return state_ == State::Closing; });
   std::optional<Client> client = std::exchange(client_, std::nullopt);
   lock.unlock();
+  output_.wait_for_discarded_replies();
   client.reset();
   output_.drain_reports();
   output_.add_event({TANDEMKV_EVENT_CLOSED});
@@ -156,19 +157,27 @@ bool BatchClient::submit_request(const BatchCommand& command) {
                 make_error(ErrorCode::InvalidArgument, "session {} was closed", command.target_id));
     return true;
   }
+  const bool is_flush = command.kind == TANDEMKV_COMMAND_FLUSH;
+  const bool is_export = command.kind == TANDEMKV_COMMAND_EXPORT;
+  std::optional<Request> request;
+  if (!is_flush && !is_export) {
+    request = decode_request(command);
+    if (!request) {
+      return false;
+    }
+  }
   Session& session = found->second;
+  output_.expect_reply();
   // It is small enough for std::function to store without an allocation.
   const auto callback = [this, call_id = command.call_id](Reply reply) {
-    output_.add_event({.call_id = call_id, .reply = std::move(reply)});
+    output_.add_reply({.call_id = call_id, .reply = std::move(reply)});
   };
-  if (command.kind == TANDEMKV_COMMAND_FLUSH) {
-    session.submit_flush(callback);
-  } else if (command.kind == TANDEMKV_COMMAND_EXPORT) {
-    session.submit_export_request(callback);
-  } else if (std::optional<Request> request = decode_request(command)) {
+  if (request) {
     session.submit_request(std::move(*request), callback);
+  } else if (is_flush) {
+    session.submit_flush(callback);
   } else {
-    return false;
+    session.submit_export_request(callback);
   }
   return true;
 }

@@ -98,7 +98,11 @@ void read_operation(BatchReader& reader, Request& request) {
   } else if (kind != TANDEMKV_ARGUMENT_NONE) {
     reader.set_error();
   }
-  request.add_operation(operation);
+  if (operation.kind == OperationKind::ExpireAfter && operation.integer == 0) {
+    request.set_expiry(operation.key, {});  // It makes the request invalid.
+  } else {
+    request.add_operation(operation);
+  }
 }
 
 class BatchWriter {

@@ -18,6 +18,7 @@ constexpr std::size_t full_batch_bytes = std::size_t{1} << 20;
 constexpr std::size_t max_spare_batch_bytes = 4 * full_batch_bytes;
 // A callback may wait for the close, or for a lock that the closing thread holds.
 constexpr std::chrono::seconds report_timeout(2);
+constexpr std::chrono::seconds discarded_reply_timeout(2);
 // Replies arrive in groups. A thread that slept between two of them would need a wake-up for each.
 constexpr std::chrono::microseconds max_spin_duration(10);
 
@@ -47,6 +48,7 @@ void BatchOutput::append_to_batch(const BatchEvent& event) {
     has_batch_.store(true, std::memory_order_relaxed);
   }
   append_event(batches_.back(), event);
+  is_detached_ = event.kind == TANDEMKV_EVENT_CLOSED;  // Bindings read nothing after it.
   if (!std::exchange(is_signaled_, true)) {
     ::eventfd_write(get_descriptor(), 1);
   }
@@ -55,6 +57,22 @@ void BatchOutput::append_to_batch(const BatchEvent& event) {
 void BatchOutput::add_event(const BatchEvent& event) {
   const std::lock_guard lock(mutex_);
   append_to_batch(event);
+}
+
+void BatchOutput::add_reply(const BatchEvent& event) {
+  const std::lock_guard lock(mutex_);
+  append_to_batch(event);
+  --expected_reply_count_;
+  if (is_detached_) {
+    discarded_failure_count_ += event.reply.is_ok() ? 0 : 1;
+    state_change_.notify_all();
+  }
+}
+
+void BatchOutput::wait_for_discarded_replies() {
+  std::unique_lock lock(mutex_);
+  state_change_.wait_for(lock, discarded_reply_timeout,
+                         [this] { return !is_detached_ || expected_reply_count_ == 0; });
 }
 
 std::string_view BatchOutput::take_batch(int timeout_ms) {
@@ -89,7 +107,7 @@ std::string_view BatchOutput::take_batch(int timeout_ms) {
 void BatchOutput::detach_binding() {
   const std::lock_guard lock(mutex_);
   is_detached_ = true;
-  report_change_.notify_all();
+  state_change_.notify_all();
 }
 
 void BatchOutput::add_report(BatchEvent report) {
@@ -113,16 +131,20 @@ void BatchOutput::finish_report(std::string_view failure) {
   if (!reports_.empty()) {
     append_to_batch(reports_.front());
   }
-  report_change_.notify_all();
+  state_change_.notify_all();
 }
 
 void BatchOutput::drain_reports() {
   std::unique_lock lock(mutex_);
   while (!reports_.empty() && !is_detached_ &&
-         report_change_.wait_for(lock, report_timeout) == std::cv_status::no_timeout) {
+         state_change_.wait_for(lock, report_timeout) == std::cv_status::no_timeout) {
   }
   for (const BatchEvent& report : std::exchange(reports_, {})) {
     print_warning(describe_report(report));
+  }
+  if (discarded_failure_count_ > 0) {
+    print_warning(fmt::format("{} submitted requests failed or got no answer during the exit",
+                              discarded_failure_count_));
   }
 }
 

@@ -37,7 +37,7 @@ void BatchSubscription::answer_call() {
     return;
   }
   std::vector<std::unique_ptr<OwnedNotification>> notifications;
-  while (std::unique_ptr<OwnedNotification> notification = notifications_.take_notification(0)) {
+  for (std::unique_ptr<OwnedNotification>& notification : notifications_.take_all_notifications()) {
     if (notification->kind == TANDEMKV_NOTIFICATION_FAILED) {
       failure_ = {ErrorCode{notification->code},
                   {notification->message.data, notification->message.size}};

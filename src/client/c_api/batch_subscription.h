@@ -14,7 +14,7 @@
 namespace tandemkv {
 
 // A subscription of a batch client. Its notifications stay in a NotificationQueue, with that
-// queue's limits, until the binding asks for them.
+// queue's limits, until the binding asks for them. They count for the client until it asks again.
 class BatchSubscription {
  public:
   BatchSubscription(Client& client, std::string key, BatchOutput& output,

@@ -83,4 +83,14 @@ std::unique_ptr<OwnedNotification> NotificationQueue::take_notification(std::int
   return notification;
 }
 
+std::vector<std::unique_ptr<OwnedNotification>> NotificationQueue::take_all_notifications() {
+  const std::lock_guard lock(mutex_);
+  *client_bytes_ -= std::exchange(retained_bytes_, std::exchange(byte_count_, 0));
+  std::vector<std::unique_ptr<OwnedNotification>> notifications;
+  for (Notification& notification : std::exchange(notifications_, {})) {
+    notifications.push_back(std::make_unique<OwnedNotification>(std::move(notification)));
+  }
+  return notifications;
+}
+
 }  // namespace tandemkv

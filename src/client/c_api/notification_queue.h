@@ -37,12 +37,15 @@ class NotificationQueue {
       : client_bytes_(std::move(client_bytes)) {}
   NotificationQueue(const NotificationQueue&) = delete;
   NotificationQueue& operator=(const NotificationQueue&) = delete;
-  ~NotificationQueue() { *client_bytes_ -= byte_count_; }
+  ~NotificationQueue() { *client_bytes_ -= byte_count_ + retained_bytes_; }
 
   // Returns true for the first notification since take_notification last returned null.
   bool add_notification(const Notification& notification);
   // See tandemkv_take_notification.
   std::unique_ptr<OwnedNotification> take_notification(std::int64_t timeout_ms);
+  // Takes all notifications. They count for the client until the next call, since the caller passes
+  // them to a buffer without a limit of its own.
+  std::vector<std::unique_ptr<OwnedNotification>> take_all_notifications();
 
  private:
   void release_bytes(const Notification& notification);
@@ -52,6 +55,7 @@ class NotificationQueue {
   std::condition_variable change_;
   std::list<Notification> notifications_;  // Unlike a deque, it takes no memory while it is empty.
   std::size_t byte_count_ = 0;
+  std::size_t retained_bytes_ = 0;  // Of the last take_all_notifications.
   bool is_announced_ = false;
   bool has_failed_ = false;
 };

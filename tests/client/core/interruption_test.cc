@@ -56,6 +56,18 @@ TEST_F(InterruptionTest, DeferredReplyFailsNewRequestsUntilItsAcknowledgement) {
   write_causally(0, 9);
 }
 
+TEST_F(InterruptionTest, WarnsOnceOfAnUnreceivedInterruption) {
+  submit_request(make_write(Causal, 0), 1, Delivery::Deferred);
+  send_reply(take_request(RequestKind::CausalWrite), {.kind = ReplyKind::Overloaded});
+  expect_unsent(submit_request(make_write(Strong, 0)), ErrorCode::Overloaded, 1);
+  EXPECT_THAT(warnings, IsEmpty());
+  advance_time(10s);
+  for (int count = 0; count < 2; ++count) {
+    expect_unsent(submit_request(make_write(Strong, 0)), ErrorCode::Overloaded, 1);
+  }
+  EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("all requests of session 1 fail")));
+}
+
 TEST_F(InterruptionTest, RefusedWriteFailsQueuedRequests) {
   submit_request(make_write(Causal, 0));
   const PendingReply reward = submit_request(make_write(Strong, 1));

@@ -31,6 +31,7 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
     options.on_lost_writes = [this](SessionId session, const std::vector<RequestNumber>& numbers) {
       lost_writes.emplace_back(session, numbers);
     };
+    options.on_warning = [this](std::string_view line) { warnings.emplace_back(line); };
     options.on_resolved = [this](SessionId /*session*/, const Reply& reply) {
       resolutions.push_back(reply);
     };
@@ -147,6 +148,7 @@ class ScriptedClusterTest : public testing::Test, private Transport, private Clo
 
   ClusterConfig config{.shard_count = 3};
   ClientOptions options;
+  std::vector<std::string> warnings;
   ShardInfo info{.term = Term{1}, .leader = NodeId{1}, .view = {Term{1}, 1}};  // Of every shard.
   std::set<NodeId> crashed_nodes;
   std::set<NodeId> silent_nodes;

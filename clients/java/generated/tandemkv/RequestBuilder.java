@@ -212,12 +212,12 @@ public abstract class RequestBuilder {
     return addOperation(OperationKind.DELETE_RECORD, key, EMPTY, EMPTY, 0, 0);
   }
 
-  /** Sets the record's time to live; 0 deletes the record. */
+  /** Sets the record's time to live, which must be positive. */
   public Request setExpiry(String key, Duration timeToLive) {
     return addOperation(OperationKind.EXPIRE_AFTER, Encoder.encodeText(key), EMPTY, EMPTY, Encoder.toMilliseconds(timeToLive), 0);
   }
 
-  /** Sets the record's time to live; 0 deletes the record. */
+  /** Sets the record's time to live, which must be positive. */
   public Request setExpiry(byte[] key, Duration timeToLive) {
     return addOperation(OperationKind.EXPIRE_AFTER, key, EMPTY, EMPTY, Encoder.toMilliseconds(timeToLive), 0);
   }

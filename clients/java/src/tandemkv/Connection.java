@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Passes commands to the library, and its events to their calls. Its monitor guards the mutable
@@ -35,7 +36,7 @@ final class Connection {
     thread.setDaemon(true);
     return thread;
   });
-  private final Thread eventThread = new EventThread(this::receiveEvents);
+  private final Thread eventThread = new EventThread(this::runEventThread);
   private final Map<Long, PendingCall> calls = new ConcurrentHashMap<>();
   private Encoder commands = new Encoder();
   private Encoder spareCommands = new Encoder();
@@ -122,9 +123,27 @@ final class Connection {
   }
 
   private static Event makeClosedEvent() {
-    TandemKVException failure =
-        new TandemKVException(ErrorCode.UNAVAILABLE, "the client was closed");
+    return makeFailureEvent(ErrorCode.UNAVAILABLE, "the client was closed");
+  }
+
+  private static Event makeFailureEvent(ErrorCode code, String message) {
+    TandemKVException failure = new TandemKVException(code, message);
     return new Event(EventKind.REPLY, 0, 0, "", null, failure, List.of(), List.of());
+  }
+
+  private void runEventThread() {
+    Supplier<Event> makeOutcome = Connection::makeClosedEvent;
+    try {
+      receiveEvents();
+    } catch (RuntimeException | Error exception) {
+      // Such as a reply that does not fit the heap. Its batch may have had other calls' replies.
+      makeOutcome = ()
+          -> makeFailureEvent(ErrorCode.INDETERMINATE,
+              "the client was closed, since it lost replies to " + exception);
+      throw exception;
+    } finally {
+      finishClose(makeOutcome);
+    }
   }
 
   private void receiveEvents() {
@@ -133,9 +152,9 @@ final class Connection {
       while (!reader.isAtEnd()) {
         Event event = reader.readEvent();
         if (event.kind() == EventKind.REPLY) {
-          calls.remove(event.callId()).complete(event);
+          calls.get(event.callId()).complete(event);
+          calls.remove(event.callId());
         } else if (event.kind() == EventKind.CLOSED) {
-          finishClose();
           return;
         } else {
           reportExecutor.execute(() -> runReport(event));
@@ -144,13 +163,13 @@ final class Connection {
     }
   }
 
-  private void finishClose() {
+  private void finishClose(Supplier<Event> makePendingCallOutcome) {
     synchronized (this) {
       isClosed = true;
     }
     NativeLibrary.freeClient(id);
     reportExecutor.shutdown();
-    calls.values().forEach(call -> call.complete(makeClosedEvent()));
+    calls.values().forEach(call -> call.complete(makePendingCallOutcome.get()));
     calls.clear();
     closure.complete(null);
   }

@@ -1,6 +1,7 @@
 package tandemkv;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A submitted request. */
@@ -8,7 +9,7 @@ public final class PendingCall {
   private final Session session; // Null for a call of the client.
   private final CompletableFuture<Event> arrival = new CompletableFuture<>();
   private long requestNumber;
-  private boolean followsInterruption; // The interrupting reply preceded the submission.
+  private volatile Consumer<Event> receiver; // See replaceFuture.
 
   PendingCall(Session session) {
     this.session = session;
@@ -29,9 +30,8 @@ public final class PendingCall {
     return convertReply(Event::reply);
   }
 
-  void recordSubmission(long number, boolean isSessionInterrupted) {
+  void recordSubmission(long number) {
     requestNumber = number;
-    followsInterruption = isSessionInterrupted;
   }
 
   CompletableFuture<String> getText() {
@@ -39,18 +39,27 @@ public final class PendingCall {
   }
 
   <T> CompletableFuture<T> convertReply(Function<Event, T> convert) {
-    return convertEvent(event -> {
+    ReplyFuture<T> future = new ReplyFuture<>();
+    arrival.thenAccept(event -> future.deliverOutcome(() -> {
       if (event.failure() == null) {
         return convert.apply(event);
       }
       throw event.failure();
-    });
+    }));
+    return future;
   }
 
-  <T> ReplyFuture<T> convertEvent(Function<Event, T> convert) {
+  /**
+   * Returns a future that replaces the one of the previous call, which must be done. So waits that
+   * time out keep no memory, however long the reply takes.
+   */
+  <T> ReplyFuture<T> replaceFuture(Function<Event, T> convert) {
     ReplyFuture<T> future = new ReplyFuture<>();
-    arrival.thenAccept(
-        event -> future.deliverOutcome(() -> convert.apply(event), followsInterruption));
+    Consumer<Event> deliver = event -> future.deliverOutcome(() -> convert.apply(event));
+    receiver = deliver;
+    if (arrival.isDone()) {
+      deliver.accept(arrival.join());
+    }
     return future;
   }
 
@@ -64,5 +73,8 @@ public final class PendingCall {
       }
     }
     arrival.complete(event);
+    if (receiver != null) {
+      receiver.accept(arrival.join());
+    }
   }
 }

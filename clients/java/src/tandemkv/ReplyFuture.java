@@ -17,26 +17,14 @@ final class ReplyFuture<T> extends CompletableFuture<T> {
   private final AtomicBoolean isClaimed = new AtomicBoolean();
   // The last wait has ended without the outcome, and no stage receives it.
   private volatile boolean isAbandoned;
-  private volatile TandemKVException failureForStages; // Any stage delivers it.
 
-  /**
-   * Completes with the result or exception of getOutcome, which runs only if it will be used.
-   *
-   * <p>A stage may get an exception and not read it, which must not block the session forever. A
-   * call that followsInterruption fails at once, before any timeout, so its stages deliver.
-   */
-  void deliverOutcome(Supplier<T> getOutcome, boolean followsInterruption) {
+  /** Completes with the result or exception of getOutcome, which runs only if it will be used. */
+  void deliverOutcome(Supplier<T> getOutcome) {
     if (claim()) {
       T value;
       try {
         value = getOutcome.get();
       } catch (TandemKVException failure) {
-        if (followsInterruption) {
-          failureForStages = failure;
-          if (getNumberOfDependents() > 0) {
-            failure.deliverInterruption();
-          }
-        }
         super.completeExceptionally(failure);
         return;
       }
@@ -69,9 +57,6 @@ final class ReplyFuture<T> extends CompletableFuture<T> {
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
     isAbandoned = false;
-    if (failureForStages != null) {
-      failureForStages.deliverInterruption();
-    }
     return new ReplyFuture<>();
   }
 

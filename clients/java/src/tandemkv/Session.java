@@ -84,7 +84,7 @@ public final class Session implements AutoCloseable {
     PendingCall call = new PendingCall(this);
     synchronized (connection) {
       connection.appendCall(call, kind, id, options, data);
-      call.recordSubmission(++lastRequestNumber, interruptions != null && !interruptions.isEmpty());
+      call.recordSubmission(++lastRequestNumber);
     }
     connection.submitCommands();
     return call;

@@ -31,7 +31,7 @@ public final class Subscription implements AutoCloseable {
       call = connection.startCall(
           CommandKind.TAKE_NOTIFICATIONS, id, Connection.NOTHING, Connection.NOTHING);
     }
-    lastFuture = call.convertEvent(event -> {
+    lastFuture = call.replaceFuture(event -> {
       if (isClosed) {
         return List.of();
       }

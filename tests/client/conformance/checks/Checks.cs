@@ -1,6 +1,7 @@
 // Checks what only the C# client has. test_languages.py runs it.
 using System;
 using System.Collections.Concurrent;
+using System.Collections.Generic;
 using System.Linq;
 using System.Threading;
 using System.Threading.Tasks;
@@ -27,7 +28,13 @@ internal static class Checks
             CheckInvalidArguments(client.OpenSession());
             CheckConcurrentSubmissions(client.OpenSession());
             CheckDeliveryOnGameLoop(client.OpenSession());
+            CheckSelectionCopiesBuffers(client.OpenSession());
             warning.Task.Wait();
+        }
+        CheckAsyncCallbacks(arguments[0]);
+        for (int round = 0; round < 20; ++round)
+        {
+            CheckCallsDuringClose(Wait(Client.OpenAsync(arguments[0])));
         }
         Console.WriteLine("passed");
     }
@@ -67,6 +74,53 @@ internal static class Checks
         Check(reply.Results.Count == 4 && reply.Results[1].GetText() == "1", "a refused operation has remained");
         Check(reply.Results[3].GetInteger() == 1, "a time to live was rounded to 0");
         CheckException<TandemKVException>(() => Wait(session.ExecuteAsync(new Request().SetExpiry("csharp:kept", TimeSpan.FromTicks(-1)))));
+    }
+
+    private static void CheckSelectionCopiesBuffers(Session session)
+    {
+        byte[] buffer = { (byte)'a' };
+        Selection selection = Selection.SelectNames(buffer, buffer);
+        buffer[0] = (byte)'b';
+        Reply reply = Wait(session.ExecuteAsync(new Request().SetField("csharp:range", "a", "1")
+            .GetFieldRange("csharp:range", "", selection)));
+        Check(reply.Results[1].Fields.Count == 1, "the selection has changed with its buffer");
+    }
+
+    // The close waits for the callback, whose exception must not end the process.
+    private static void CheckAsyncCallbacks(string config)
+    {
+        var start = new TaskCompletionSource<bool>(TaskCreationOptions.RunContinuationsAsynchronously);
+        int runningCount = 0;
+        Client client = Wait(Client.OpenAsync(config, new ClientOptions
+        {
+            DefaultTimeout = TimeSpan.FromMinutes(1),
+            SlowRequestThreshold = TimeSpan.FromTicks(1),
+            OnWarning = async message =>
+            {
+                Interlocked.Increment(ref runningCount);
+                start.TrySetResult(true);
+                await Task.Yield();
+                Interlocked.Decrement(ref runningCount);
+                throw new InvalidOperationException("expected by the test");
+            },
+        }));
+        Wait(client.OpenSession().ExecuteAsync(new Request().GetRecord("csharp:absent")));
+        start.Task.Wait();
+        client.Dispose();
+        SpinWait.SpinUntil(() => Volatile.Read(ref runningCount) == 0);
+    }
+
+    private static void CheckCallsDuringClose(Client client)
+    {
+        Request request = new Request(Consistency.Causal).GetRecord("csharp:absent");
+        Session session = client.OpenSession();
+        var calls = new List<PendingCall>();
+        for (Task closure = client.DisposeAsync().AsTask(); !closure.IsCompleted && calls.Count < 100000;)
+        {
+            calls.Add(session.Submit(request));
+        }
+        client.Dispose();
+        Check(calls.All(call => call.HasReply), "a call during the close has no reply");
     }
 
     // The sum of an increment is its request number only if the submissions keep their order.

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import tandemkv.Client;
 import tandemkv.ClientOptions;
-import tandemkv.PendingCall;
 import tandemkv.Reply;
 import tandemkv.Request;
 import tandemkv.Session;
@@ -97,18 +96,11 @@ final class Delivery {
   }
 
   private static void checkUnreadErrors(Session session) {
-    session.execute(WRITE).exceptionally(error -> null).join();
-    PendingCall call = session.submit(READ);
-    while (!call.hasReply()) {
-      Thread.yield();
+    for (Request request : List.of(WRITE, READ, READ)) {
+      CompletableFuture<Reply> future = session.execute(request).orTimeout(1, TimeUnit.HOURS);
+      waitUntilDone(CompletableFuture.allOf(future));
+      check(future.exceptionally(error -> null).join() == null, "a stage has resumed the session");
     }
-    check(call.getReply().exceptionally(error -> null).join() == null, "the read has run");
-    check(joinFuture(session.execute(READ)) == null, "a stage has not resumed the session");
-
-    joinFuture(CompletableFuture.allOf(session.execute(WRITE)));
-    // allOf attaches to the future, unless the reply precedes it.
-    while (joinFuture(CompletableFuture.allOf(session.execute(READ))) != null) {
-      Thread.yield();
-    }
+    checkNextCallReports(session);
   }
 }

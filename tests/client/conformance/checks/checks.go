@@ -55,10 +55,44 @@ func checkSubscriptionContext(client *tandemkv.Client) {
 func checkDurations(client *tandemkv.Client) {
 	session := client.OpenSession()
 	reply, err := session.Execute(background, tandemkv.NewRequest().SetInteger("go:lock", "a", 1).
-		SetExpiry("go:lock", time.Nanosecond).GetTimeToLive("go:lock"))
-	check(err == nil && string(reply.Results[2].Value) == "1", "a time to live was rounded to 0")
-	_, err = session.Execute(background, tandemkv.NewRequest().SetExpiry("go:lock", -time.Nanosecond))
-	check(errors.Is(err, tandemkv.ErrInvalidArgument), "a negative time to live was accepted")
+		SetExpiry("go:lock", time.Millisecond+1).GetTimeToLive("go:lock"))
+	check(err == nil && string(reply.Results[2].Value) == "2", "a time to live was rounded down")
+	for _, request := range []*tandemkv.Request{
+		tandemkv.NewRequest().SetExpiry("go:lock", -time.Nanosecond),
+		tandemkv.NewRequest().SetExpiry("go:lock", 60),
+		tandemkv.NewRequest().DeleteRecord("go:lock").SetIdempotencyKeyFor("go:key", 3600),
+	} {
+		_, err = session.Execute(background, request)
+		check(errors.Is(err, tandemkv.ErrInvalidArgument), "a time to live below 1 ms was accepted")
+	}
+}
+
+// Some of the templates have spare capacity, whatever the growth of slices is.
+func checkCopiedRequests(client *tandemkv.Client) {
+	session := client.OpenSession()
+	template := tandemkv.NewRequest()
+	for size := 0; size < 20; size++ {
+		template.GetRecord("go:absent").SetTimeout(time.Minute)
+		var requests []tandemkv.Request
+		addRequest := func(request *tandemkv.Request) {
+			name := fmt.Sprintf("go:copy:%d:%d", size, len(requests))
+			request.IncrementField(name, "count", int64(len(requests))).SetIdempotencyKey(name)
+			requests = append(requests, *request)
+		}
+		saved, first, second := *template, *template, *template
+		addRequest(template)
+		*template = saved
+		addRequest(template)
+		*template = saved
+		addRequest(&first)
+		addRequest(&second)
+		for index := range requests {
+			reply, err := session.Execute(background, &requests[index])
+			check(err == nil && !reply.IsRepeat, "a copy has the idempotency key of another")
+			sum, _ := reply.Results[size+1].ParseInteger()
+			check(sum == int64(index), "a copy has the operation of another")
+		}
+	}
 }
 
 func checkCloseUnderLoad(client *tandemkv.Client) {
@@ -97,6 +131,7 @@ func main() {
 	<-warnings
 	checkSubscriptionContext(client)
 	checkDurations(client)
+	checkCopiedRequests(client)
 	checkCloseUnderLoad(client)
 	fmt.Println("passed")
 }

@@ -42,6 +42,19 @@ async function checkInvalidArguments(session) {
   await assert.rejects(Client.open(`${config}\0`), /zero byte/);
 }
 
+async function checkRangeCopiesBuffers(session) {
+  const buffer = Buffer.from("a");
+  const ranges = [Range.selectNames(buffer, buffer), Range.selectNamesFrom(buffer)];
+  buffer.write("b");
+  const request = new Request().setField("node:range", "a", "1").setField("node:range", "b", "2");
+  ranges.forEach((range) => request.getFieldRange("node:range", "", range));
+  const { results } = await session.execute(request);
+  assert.deepEqual(
+    results.slice(2).map(({ fields }) => String(fields[0].name)),
+    ["a", "a"],
+  );
+}
+
 async function checkIteration(client, session) {
   const subscription = client.subscribeKey("node:watched");
   for await (const notification of subscription) {
@@ -78,6 +91,7 @@ async function main() {
     }
   }
   await checkInvalidArguments(session);
+  await checkRangeCopiesBuffers(session);
   await checkIteration(client, session);
   assert.equal(typeof (await warning), "string");
   await checkWorkerTermination();

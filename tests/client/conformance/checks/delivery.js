@@ -22,8 +22,11 @@ async function checkDelivery(session, readError) {
 }
 
 async function checkUnreadErrors(session) {
-  await Promise.allSettled([session.execute(write)]);
-  await Promise.allSettled([session.execute(read)]);
+  for (const request of [write, read, read]) {
+    const [{ status }] = await Promise.allSettled([session.execute(request)]);
+    assert.equal(status, "rejected");
+  }
+  await assert.rejects(session.execute(read), { isInterruption: true });
   await session.execute(read);
 }
 
