@@ -110,6 +110,15 @@ ClusterOptions draw_options(std::uint64_t seed) {
     const Duration failure_timeout = options.settings.failure_timeout;
     options.settings.cut_interval = random.draw_duration(failure_timeout / 2, 2 * failure_timeout);
   }
+  if (random.draw_boolean(0.5)) {
+    // The scans and deletions of the workloads that check their results stay below these.
+    options.settings.evaluation_limits = {
+        .removed_item_count = random.draw_item<std::size_t>({2, 5, 1000}),
+        .removed_item_bytes = random.draw_item<std::size_t>({30, 4096}),
+        .scanned_field_count = 256,
+        .absent_field_count = 256,
+        .replaced_cell_count = 48};
+  }
   return options;
 }
 

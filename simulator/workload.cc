@@ -64,6 +64,9 @@ Workload::Workload(SimulatedCluster& cluster, Duration period)
   if (cluster.get_config().settings.cut_interval > Duration::zero()) {
     cuts_.emplace(cluster, clients_, period / 30);
   }
+  if (random_.draw_boolean(0.25)) {
+    replays_.emplace(cluster, clients_, period / 15);
+  }
 }
 
 void Workload::start_burst() {
@@ -88,6 +91,9 @@ void Workload::start_burst() {
   }
   if (cuts_) {
     cuts_->start_chain();
+  }
+  if (replays_ && is_active_) {
+    replays_->start_round();
   }
   for (Player& player : players_) {
     player.burst_request_count =
@@ -129,6 +135,9 @@ void Workload::check_liveness(Duration timeout) {
   }
   if (cuts_) {
     cuts_->stop_traffic();
+  }
+  if (replays_) {
+    replays_->stop_traffic();
   }
   if (subscriptions_) {
     subscriptions_->stop_traffic();

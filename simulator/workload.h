@@ -12,6 +12,7 @@
 #include "simulator/fence_workload.h"
 #include "simulator/idempotency_workload.h"
 #include "simulator/key_expiry_workload.h"
+#include "simulator/replay_workload.h"
 #include "simulator/request_generator.h"
 #include "simulator/rollback_workload.h"
 #include "simulator/scan_workload.h"
@@ -81,6 +82,7 @@ class Workload {
   std::optional<FenceWorkload> fences_;
   std::optional<AdditionWorkload> additions_;
   std::optional<CutWorkload> cuts_;
+  std::optional<ReplayWorkload> replays_;
   std::optional<SubscriptionWorkload> subscriptions_;
   Duration max_background_interval_;
   Duration max_burst_interval_;

@@ -28,6 +28,7 @@ class SimulatedStore final : public RecordStore {
   void write_batch(StoreBatch batch, std::function<void()> callback) override;
   void open_snapshot(KeyRange range, SnapshotCallback callback) override;
   [[nodiscard]] std::uint64_t count_group_bytes(std::string_view generation_prefix) const override;
+  [[nodiscard]] const StoreContents& get_contents() const { return machine_->durable.store; }
 
  private:
   // Runs read_keys now or just before callback.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/evaluation_limits.h"
 #include "common/types.h"
 
 namespace tandemkv {
@@ -86,6 +87,7 @@ struct Settings {
   // packets and 11 to 14% of the nodes' CPU time (journal/network/datagram-path.md).
   bool datagram_clients = true;
   std::size_t slice_cell_count = 1024;  // Scales all slices of large work. Only tests change it.
+  EvaluationLimits evaluation_limits;
 
   // With its versions and its completion, a small entry takes about a third of a KiB.
   [[nodiscard]] std::size_t get_max_shard_pending_entries() const {

@@ -128,13 +128,13 @@ bool Collection::read_items(RankRange ranks, Direction direction, std::uint64_t&
 bool Collection::remove_items(RankRange ranks, Direction direction, bool returns_items) {
   Workspace& workspace = context_.workspace;
   std::size_t& total_count = context_.totals.removed_item_count;
-  // Q1: a write that has completed finds the same items in a replay, so the limits hold there too.
-  if (total_count + ranks.get_size() > max_removed_item_count) {
+  // Q1, S2: a fast write depends on the header, so its replay finds the same items.
+  if (total_count + ranks.get_size() > context_.limits->removed_item_count) {
     context_.fail_at_size_limit(fmt::format(
         "removing {} items from field {} of key {} exceeds the limit of {} per request; remove "
         "them in several requests, or delete the record",
         ranks.get_size(), quote_bytes(field_), quote_bytes(context_.record->get_key()),
-        max_removed_item_count));
+        context_.limits->removed_item_count));
     return false;
   }
   const bool is_ascending = direction == Direction::Ascending;
@@ -157,11 +157,13 @@ bool Collection::remove_items(RankRange ranks, Direction direction, bool returns
       }
       const std::string_view cell_name = make_cell_name(get_item_id(key));
       // Each name is a part of the entry.
-      if ((context_.totals.removed_item_bytes += cell_name.size()) > max_request_bytes) {
+      if ((context_.totals.removed_item_bytes += cell_name.size()) >
+          context_.limits->removed_item_bytes) {
         context_.fail_at_size_limit(fmt::format(
             "the items that the request removes from field {} of key {} exceed {} bytes of members "
             "and field names; remove them in several requests, or delete the record",
-            quote_bytes(field_), quote_bytes(context_.record->get_key()), max_request_bytes));
+            quote_bytes(field_), quote_bytes(context_.record->get_key()),
+            context_.limits->removed_item_bytes));
         return false;
       }
       workspace.record_work(cell_write_work);

@@ -3,9 +3,16 @@
 #include <algorithm>
 
 #include "data/fields.h"
-#include "wire/key_deadline.h"
 
 namespace tandemkv {
+
+bool has_deadline_until(const PendingVersions& versions, std::span<Record* const> records,
+                        std::int64_t time_ms) {
+  return std::ranges::any_of(records, [&](const Record* record) {
+    const std::optional<std::int64_t> deadline = find_assigned_deadline(versions, *record);
+    return deadline && *deadline <= time_ms;
+  });
+}
 
 std::optional<std::int64_t> read_deadline(OperationContext& context) {
   context.totals.depends_on_time |= context.totals.has_set_time_to_live;

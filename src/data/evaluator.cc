@@ -35,6 +35,7 @@ void Evaluator::begin_request(const EvaluationInput& input, const PendingVersion
   context_.workspace.begin_request(versions, input.point);
   context_.result.begin_request();
   context_.totals = {};
+  context_.limits = input.limits;
   context_.time_ms = std::max(input.time_ms, removal_deadline);
   context_.is_replay = input.is_replay;
   context_.pending_additions = input.pending_additions;
@@ -129,7 +130,7 @@ bool Evaluator::open_operation(std::uint32_t index) {
     return true;
   }
   return traits.has_flag(OperationTraits::Blind)
-             ? context_.workspace.peek_cell(record, name, context_.field_value)
+             ? context_.workspace.peek_field(record, name, context_.field_value)
              : context_.workspace.read_cell(record, name, context_.field_value);
 }
 

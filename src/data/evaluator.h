@@ -20,6 +20,7 @@ struct EvaluationInput {
   std::int64_t time_ms = 0;
   bool is_replay = false;
   const PendingAdditions* pending_additions = nullptr;
+  const EvaluationLimits* limits = &default_evaluation_limits;
 };
 
 // The views are valid until the evaluator's next request.

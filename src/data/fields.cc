@@ -9,18 +9,16 @@
 namespace tandemkv {
 namespace {
 
-// Deleted fields stay in the cache until a checkpoint, and prefix operations pass over them.
-constexpr std::size_t max_absent_field_count = 8 * max_scanned_field_count;
-
 // Tested between operations, so that a single one never fails because of deleted fields.
 bool check_absent_fields(OperationContext& context) {
-  if (context.totals.absent_field_count <= max_absent_field_count || context.is_replay) {
+  if (context.totals.absent_field_count <= context.limits->absent_field_count ||
+      context.is_replay) {
     return true;
   }
   context.fail_at_size_limit(
       fmt::format("the request exceeds the limit of {} recently deleted fields that "
                   "its prefix operations visit; split it",
-                  max_absent_field_count));
+                  context.limits->absent_field_count));
   return false;
 }
 
@@ -33,11 +31,11 @@ bool visit_field_cell(OperationContext& context, std::string_view name, std::str
     totals.absent_field_count += workspace.reserve_work(1) ? 1 : 0;
     return !workspace.is_interrupted();
   }
-  if (totals.scanned_field_count >= max_scanned_field_count) {
+  if (totals.scanned_field_count >= context.limits->scanned_field_count) {
     context.fail_at_size_limit(fmt::format(
         "prefix {} of key {} exceeds the limit of {} fields per request; use longer prefixes",
         quote_bytes(context.field_cell_name.substr(1)), quote_bytes(context.operation->key),
-        max_scanned_field_count));
+        context.limits->scanned_field_count));
     return false;
   }
   const bool should_continue = visit_field(name.substr(1), value);

@@ -116,10 +116,11 @@ void remove_elements(OperationContext& context) {
   for (; progress.visited_count < progress.old_item_count &&
          (max_count == 0 || list->count_removed_items() < max_count);
        ++progress.visited_count, ++context.totals.scanned_field_count) {
-    if (context.totals.scanned_field_count >= max_scanned_field_count) {
+    if (context.totals.scanned_field_count >= context.limits->scanned_field_count) {
       return context.fail_at_size_limit(fmt::format(
           "the search in field {} of key {} exceeds the limit of {} elements per request",
-          quote_bytes(operation.field), quote_bytes(operation.key), max_scanned_field_count));
+          quote_bytes(operation.field), quote_bytes(operation.key),
+          context.limits->scanned_field_count));
     }
     const std::uint64_t remaining_count = progress.old_item_count - progress.visited_count;
     const std::uint64_t rank =

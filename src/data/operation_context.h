@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "common/evaluation_limits.h"
 #include "data/additions.h"
 #include "data/cells.h"
 #include "data/order_tree.h"
@@ -82,6 +83,7 @@ struct OperationContext {
   Workspace workspace;
   ResultBuilder result;
   RequestTotals totals;
+  const EvaluationLimits* limits = nullptr;
   std::int64_t time_ms = 0;  // A time to live counts from it.
   // F2: a replay fails at no limit on cells that the result does not depend on, since its first
   // execution may have found fewer of them.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "data/cells.h"
+#include "data/collection_cells.h"
 #include "data/effects.h"
 #include "data/footprint.h"
 #include "store/prefetcher.h"
@@ -33,6 +34,7 @@ PendingVersions::Version& PendingVersions::add_version(Record& record, std::stri
   Cell& cell = cache_.get_cell(record, name);
   const Version* newest = find_version(cell.newest_version);
   version.older = newest != nullptr && !newest->has_effect() ? newest->older : cell.newest_version;
+  version.follows_collection = newest != nullptr && newest->follows_collection;
   version.skip = version.older;
   if (const Version* older = find_version(version.older)) {
     if (const Version* target = find_version(older->skip);
@@ -62,7 +64,13 @@ void PendingVersions::add_effects(std::string_view effects, LogIndex index, bool
     version.name = effect.cell_name.data();
     version.value = effect.value.data();
     version.value_size = static_cast<std::uint32_t>(effect.value.size());
+    version.follows_collection |= is_collection(effect.value);
   });
+}
+
+bool PendingVersions::may_be_collection(const Cell& cell) const {
+  const Version* const version = find_version(cell.newest_version);
+  return is_collection(cell.get_value()) || (version != nullptr && version->follows_collection);
 }
 
 std::string PendingVersions::read_record_version(const Record& record) const {

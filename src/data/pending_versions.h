@@ -57,6 +57,9 @@ class PendingVersions {
     return version != nullptr ? version->index : 0;
   }
 
+  // True if the field of cell may be a collection in the committed or any pending state.
+  [[nodiscard]] bool may_be_collection(const Cell& cell) const;
+
   // Returns the index of the last pending entry whose footprint writes a cell of record, or 0.
   [[nodiscard]] LogIndex get_last_write_index(const Record& record) const {
     const Version* version = find_version(record.newest_version);
@@ -99,6 +102,8 @@ class PendingVersions {
     // The version that is 2^skip_level - 1 steps of `older` away, as in a skew-binary list.
     VersionNumber skip = 0;
     std::uint8_t skip_level = 1;
+    // This version, or an older one that was pending when it was added, is a collection's header.
+    bool follows_collection = false;
     std::uint32_t record_bytes = 0;  // 0 unless this is the newest version of record.
   };
 

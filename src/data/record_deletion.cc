@@ -42,11 +42,11 @@ bool delete_shared_field(OperationContext& context, const Cell& cell, std::size_
   }
   totals.replaced_cell_count +=
       (value.empty() ? 0 : 1) + (is_list(value) ? decode_list_header(value).length : 0);
-  if (totals.replaced_cell_count > max_deleted_cell_count) {
+  if (totals.replaced_cell_count > context.limits->replaced_cell_count) {
     context.fail_at_size_limit(
         fmt::format("deleting key {} exceeds the limit of {} fields and list elements "
                     "for a request that uses it again; delete it in a request of its own",
-                    quote_bytes(context.operation->key), max_deleted_cell_count));
+                    quote_bytes(context.operation->key), context.limits->replaced_cell_count));
   }
   return !context.result.has_failed();
 }

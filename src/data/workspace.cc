@@ -123,6 +123,14 @@ bool Workspace::peek_cell(Record& record, std::string_view name, std::string_vie
                     readahead_count, value);
 }
 
+bool Workspace::peek_field(Record& record, std::string_view name, std::string_view& value) {
+  const Cell* const cell = record.cells.find_cell(name);
+  if (cell != nullptr && versions_->may_be_collection(*cell)) [[unlikely]] {
+    add_dependency(cell);
+  }
+  return find_value(record, name, cell, /*needs_value=*/false, 1, value);
+}
+
 // Encodes an Effect up to the bytes of its value, and returns the buffer that takes them.
 ByteBuffer& Workspace::begin_effect(Record& record, std::string_view name, std::size_t value_size) {
   if (const auto cleared = cleared_records_.find(record.get_key());

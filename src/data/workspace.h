@@ -57,6 +57,9 @@ class Workspace {
   // to readahead_count cells.
   bool peek_cell(Record& record, std::string_view name, std::string_view& value,
                  std::size_t readahead_count = 1);
+  // For a blind write. Its result depends on a field only if a replay could find a collection
+  // there, whose removal has limits (S2).
+  bool peek_field(Record& record, std::string_view name, std::string_view& value);
   // Sets name to that of the last cell, which may be absent, from first_name to before end_name.
   // name is empty if there is none.
   bool find_previous_name(Record& record, std::string_view first_name, std::string_view end_name,

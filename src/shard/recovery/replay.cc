@@ -94,11 +94,16 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
   }
 }
 
-ClientRequest Replay::open_request(const std::string& encoded_request) {
+ClientRequest decode_witness_record(std::string_view encoded_request) {
   auto request = decode_trusted<ClientRequest>(encoded_request);
   if (!request.transactions.empty()) {
     request.kind = RequestKind::Prepare;  // A follower's copy has the kind Witness.
   }
+  return request;
+}
+
+ClientRequest Replay::open_request(const std::string& encoded_request) {
+  ClientRequest request = decode_witness_record(encoded_request);
   decode_trusted_operations(request.operations, operations_);
   executor_.find_records(operations_, records_);
   return request;
@@ -361,7 +366,14 @@ bool Replay::begin_request(const std::string& encoded_request) {
     defer_request(encoded_request);
     return false;
   }
-  if (!must_execute(request)) {
+  const ReplayAction action =
+      choose_replay_action(request, operations_,
+                           {.control = executor_.get_latest(),
+                            .is_logged = is_logged(request),
+                            .has_dependency = raft_.get_log().has_position(request.dependency),
+                            .is_overdue = has_deadline_until(executor_.get_versions(), records_,
+                                                             request.witness_time_ms)});
+  if (action == ReplayAction::Skip) {
     if (is_deferred(request.id)) {
       // It cannot have completed, and only an entry with its id releases its records.
       executor_.append_entry({.kind = EntryKind::Cancel, .id = request.id});
@@ -372,43 +384,45 @@ bool Replay::begin_request(const std::string& encoded_request) {
   if (request.kind == RequestKind::Prepare) {
     COVER_BRANCH("F2_prepare_replayed");
   }
-  if (const std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
-          request, {operations_, records_}, request.witness_time_ms, /*is_replay=*/true)) {
-    executor_.append_write(request, operations_, *conflict, /*is_replay=*/true);
+  if (action == ReplayAction::FailWithConflict) {
+    executor_.append_write(request, operations_,
+                           {.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true},
+                           /*is_replay=*/true);
     ++environment_.counters.replayed_writes;
     return false;
   }
   evaluator_ = std::make_unique<Evaluator>();
   unload_point_ = {executor_.get_cache().get_loaded_bytes()};
-  executor_.begin_evaluation(
-      *evaluator_, {operations_, records_, {}, request.witness_time_ms, /*is_replay=*/true});
+  executor_.begin_evaluation(*evaluator_, make_replay_input(request, {operations_, records_}));
   return true;
 }
 
 // F2. A decider's part is executed despite a lock, and then fails with Conflict (T2).
-bool Replay::must_execute(const ClientRequest& request) const {
-  const ControlState& latest = executor_.get_latest();
-  if (is_logged(request)) {
+ReplayAction choose_replay_action(const ClientRequest& request, Operations operations,
+                                  const ReplayState& state) {
+  const ControlState& latest = state.control;
+  // T9: the request may have completed under the leader that granted a lock without record reads.
+  const bool is_locked = latest.get_locks().find_conflict(operations) != nullptr;
+  if (state.is_logged) {
     COVER_BRANCH("F2_request_in_log");
   } else if (request.is_fenced(latest.get_fence_index())) {
     // A write that ran before the fence precedes it in this log, so this one never ran (R10).
     COVER_BRANCH("F2_record_fenced");
-  } else if (latest.get_split().has_moved_key(operations_)) {
+  } else if (latest.get_split().has_moved_key(operations)) {
     COVER_BRANCH("F2_record_moved");  // The same holds for a split (SP4).
   } else if (latest.get_role().role != ShardRole::Primary) {
     COVER_BRANCH("F2_record_of_other_role");  // And for the end of the primary role (CB12).
-  } else if (!raft_.get_log().has_position(request.dependency)) {
+  } else if (!state.has_dependency) {
     COVER_BRANCH("F2_dependency_lost");
-  } else if (request.participants.empty() &&
-             latest.get_locks().find_conflict(operations_) != nullptr) {
+  } else if (request.participants.empty() && is_locked) {
     COVER_BRANCH("F2_record_locked");
-  } else if (executor_.follows_deadline(records_, request.witness_time_ms)) {
+  } else if (state.is_overdue) {
     // It is not complete (X5), and would see a record after its deadline.
     COVER_BRANCH("F2_record_overdue");
   } else {
-    return true;
+    return is_locked ? ReplayAction::FailWithConflict : ReplayAction::Evaluate;
   }
-  return false;
+  return ReplayAction::Skip;
 }
 
 }  // namespace tandemkv

@@ -15,6 +15,25 @@
 
 namespace tandemkv {
 
+// What a new leader's state says about a witness record.
+struct ReplayState {
+  const ControlState& control;
+  bool is_logged = false;       // The id is resolved.
+  bool has_dependency = false;  // In the log.
+  bool is_overdue = false;      // A record has a deadline at or before the request's time.
+};
+
+enum class ReplayAction : std::uint8_t { Skip, FailWithConflict, Evaluate };
+
+// These three are the steps of F2 for one witness record, which the simulator also takes at each
+// fast reply.
+ClientRequest decode_witness_record(std::string_view encoded_request);
+ReplayAction choose_replay_action(const ClientRequest& request, Operations operations,
+                                  const ReplayState& state);
+inline EvaluationInput make_replay_input(const ClientRequest& request, BoundOperations bound) {
+  return {bound.operations, bound.records, {}, request.witness_time_ms, /*is_replay=*/true};
+}
+
 // F2: executes the witness records that a client may have completed in the previous view, and
 // before them the requests that earlier leaders have deferred (D7).
 class Replay {
@@ -49,7 +68,6 @@ class Replay {
   // D7: leaves the request to a later leader.
   void defer_request(const std::string& encoded_request);
   [[nodiscard]] bool is_logged(const ClientRequest& request) const;
-  [[nodiscard]] bool must_execute(const ClientRequest& request) const;
   // Returns true if the request needs an evaluation, which it has begun.
   bool begin_request(const std::string& encoded_request);
   void handle_load(bool is_loaded);

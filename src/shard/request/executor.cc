@@ -198,16 +198,12 @@ const TransactionId* Executor::find_blocking_lock(Operations operations) const {
 
 std::optional<Evaluation> Executor::find_transaction_conflict(const ClientRequest& request,
                                                               BoundOperations bound,
-                                                              std::int64_t time_ms,
-                                                              bool is_replay) const {
+                                                              std::int64_t time_ms) const {
   if (!request.is_transaction_part()) {
     return std::nullopt;
   }
-  // T9: the part may have completed under the leader that granted a lock without record reads.
-  const TransactionId* const transaction = is_replay
-                                               ? latest_.get_locks().find_conflict(bound.operations)
-                                               : find_blocking_lock(bound.operations);
-  if (transaction != nullptr || follows_deadline(bound.records, time_ms)) {
+  if (find_blocking_lock(bound.operations) != nullptr ||
+      has_deadline_until(versions_, bound.records, time_ms)) {
     return Evaluation{.outcome = ErrorCode::Conflict, .has_ineffective_mutation = true};
   }
   return std::nullopt;
@@ -299,13 +295,6 @@ void Executor::execute_decision(const ClientRequest& decision) {
     prefix_release_index_ = log_.get_last_index();
   }
   pinned_memory_.set_byte_count(versions_.get_pinned_bytes());
-}
-
-bool Executor::follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const {
-  return std::ranges::any_of(records, [&](const Record* record) {
-    const std::optional<std::int64_t> deadline = get_deadline(*record);
-    return deadline && *deadline <= time_ms;
-  });
 }
 
 const TransactionId* Executor::find_lock(const Record& record) const {

@@ -6,12 +6,11 @@
 #include <memory>
 #include <optional>
 
-#include "data/cells.h"
+#include "data/deadlines.h"
 #include "raft/raft_leader.h"
 #include "shard/integrity/cell_integrity.h"
 #include "shard/state/shard_state.h"
 #include "shard/time/unassigned_keys.h"
-#include "wire/key_deadline.h"
 
 namespace tandemkv {
 
@@ -26,6 +25,15 @@ struct ExpiryStep {
   std::size_t work = 0;
   std::vector<CellLoad> missing_cells;  // If there are any, the step needs them and has not run.
 };
+
+// Completes input with what the node knows.
+inline void begin_evaluation(Evaluator& evaluator, EvaluationInput input,
+                             const ShardEnvironment& environment, const PendingVersions& versions,
+                             const PendingAdditions& additions) {
+  input.pending_additions = &additions;
+  input.limits = &environment.settings.evaluation_limits;
+  evaluator.begin_request(input, versions, environment.settings.expiry_step_cells);
+}
 
 // A leader's latest state: the committed state plus every pending entry. It turns requests into
 // entries.
@@ -68,9 +76,8 @@ class Executor {
   void load_cells(const std::vector<CellLoad>& loads, LoadCallback callback,
                   const RecordCallback& handle_record = nullptr);
 
-  void begin_evaluation(Evaluator& evaluator, EvaluationInput input) const {
-    input.pending_additions = &pending_additions_;
-    evaluator.begin_request(input, versions_, environment_.settings.expiry_step_cells);
+  void begin_evaluation(Evaluator& evaluator, const EvaluationInput& input) const {
+    tandemkv::begin_evaluation(evaluator, input, environment_, versions_, pending_additions_);
   }
   // Increases when a record with is_watched changes. A commit does not change the latest state.
   [[nodiscard]] std::uint64_t count_watched_changes(bool is_latest_state) const {
@@ -83,8 +90,7 @@ class Executor {
   // deadline at or before time_ms.
   [[nodiscard]] std::optional<Evaluation> find_transaction_conflict(const ClientRequest& request,
                                                                     BoundOperations bound,
-                                                                    std::int64_t time_ms,
-                                                                    bool is_replay) const;
+                                                                    std::int64_t time_ms) const;
   // Precondition: request.id is new, and evaluation is that of the latest state.
   void append_write(const ClientRequest& request, Operations operations,
                     const Evaluation& evaluation, bool is_replay, bool locks_only_fields = false);
@@ -102,15 +108,14 @@ class Executor {
   // An unassigned deadline counts as none. Precondition: the record's deadline cell is loaded.
   [[nodiscard]] std::optional<std::int64_t> get_deadline(const Record& record,
                                                          ReadPoint point = {}) const {
-    const std::optional<std::int64_t> deadline = read_deadline_cell(record, point);
-    return find_unassigned_time_to_live(record.get_key(), deadline) ? std::nullopt : deadline;
+    return find_assigned_deadline(versions_, record, point);
   }
   // X8: returns nothing unless the record's deadline is unassigned. The precondition is the same.
   [[nodiscard]] std::optional<std::int64_t> find_key_time_to_live(const Record& record) const {
     if (latest_.get_split().has_moved_key(record.get_key())) [[unlikely]] {
       return std::nullopt;  // The child's leader finds it.
     }
-    return find_unassigned_time_to_live(record.get_key(), read_deadline_cell(record, {}));
+    return find_unassigned_time_to_live(record.get_key(), read_deadline_cell(versions_, record));
   }
   // Queues the record if its deadline is unassigned, which an earlier leader may have left.
   void queue_unassigned_key(const Record& record) {
@@ -118,8 +123,6 @@ class Executor {
       unassigned_keys_.add_key(record.get_key());
     }
   }
-  // True if one of records has a deadline at or before time_ms.
-  [[nodiscard]] bool follows_deadline(std::span<Record* const> records, std::int64_t time_ms) const;
   // Returns a transaction that has locked any part of the record, or null.
   [[nodiscard]] const TransactionId* find_lock(const Record& record) const;
   // True if the record's deadline has certainly passed, and neither a lock nor a split prevents its
@@ -136,11 +139,6 @@ class Executor {
     std::size_t unpaid_work = 0;
   };
 
-  [[nodiscard]] std::optional<std::int64_t> read_deadline_cell(const Record& record,
-                                                               ReadPoint point) const {
-    const Cell* const cell = record.find_deadline();
-    return cell == nullptr ? std::nullopt : parse_deadline(versions_.read_cell(*cell, point));
-  }
   // If a failover lost a pending promotion, F2 would skip the writes that completed after it.
   [[nodiscard]] bool has_pending_role() const {
     return latest_.get_role_index() > raft_.get_commit_index();

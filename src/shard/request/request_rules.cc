@@ -6,6 +6,7 @@
 
 #include "common/instrumentation.h"
 #include "data/footprint.h"
+#include "shard/recovery/fast_reply_check.h"
 #include "shard/request/key_page.h"
 #include "shard/request/request_validation.h"
 #include "shard/request/transaction_parts.h"
@@ -422,7 +423,7 @@ void RequestRules::run_write(Attempt& attempt) {
     return;
   }
   std::optional<Evaluation> conflict = executor_.find_transaction_conflict(
-      request, attempt.get_bound_operations(), attempt.time.latest_ms, /*is_replay=*/false);
+      request, attempt.get_bound_operations(), attempt.time.latest_ms);
   std::optional<Evaluation> result = conflict ? conflict : gate_.evaluate_attempt(attempt);
   if (!result) {
     return;
@@ -533,6 +534,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
   if (reason == SlowReason::None) {
     reply.kind = ReplyKind::Fast;
     reply.view = request.view;
+    CHECK_FAST_REPLY({environment_, raft_, committed_, executor_, witness_, request, evaluation});
     replies_.send_reply_after_sync(attempt.get_address(), reply);
   }
 }
