@@ -49,8 +49,10 @@ std::string defer_additions(Operations operations, std::string_view effects,
   ByteBuffer result;
   for (const std::string_view source : {effects, additions}) {
     visit_effects(source, [&](Effect effect, bool is_new_record) {
-      if (exclusive_keys.contains(effect.key) != effect.is_addition()) {
-        effect.key = is_new_record ? effect.key : "";
+      // X10: the first addition to an empty record deletes its deadline.
+      const bool is_deadline = effect.cell_name == deadline_cell_name;
+      if (exclusive_keys.contains(effect.key) != effect.is_addition() || is_deadline) {
+        effect.key = is_new_record || is_deadline ? effect.key : "";
         encode_fields(result, effect);
       }
     });

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "data/deadlines.h"
 #include "data/element_cells.h"
 
 namespace tandemkv {
@@ -184,7 +185,7 @@ void Collection::close_field(bool has_changed, bool deletes_empty_list) {
   if (!has_changed && !is_deleted && !is_list(old_value)) {
     context_.totals.has_ineffective_mutation = true;
   } else if (is_deleted) {
-    context_.workspace.delete_cell(*context_.record, context_.field_cell_name);
+    delete_field_cell(context_);
   } else {
     context_.value_buffer.clear_contents();
     encode_fields(context_.value_buffer, header_);

@@ -35,6 +35,7 @@ void Evaluator::begin_request(const EvaluationInput& input, const PendingVersion
   context_.workspace.begin_request(versions, input.point);
   context_.result.begin_request();
   context_.totals = {};
+  context_.field_search.reset_state();
   context_.limits = input.limits;
   context_.time_ms = std::max(input.time_ms, removal_deadline);
   context_.is_replay = input.is_replay;
@@ -58,10 +59,11 @@ SliceEnd Evaluator::run_slice(WorkLimit limit) {
       context_.result.add_item(ResultItemKind::Skipped);
       continue;
     }
-    if (operation_index_ + 1 == input_.operations.size()) {
+    if (operation_index_ + 1 == input_.operations.size() &&
+        context_.field_search.reduced_records.empty()) {
       workspace.skip_own_writes();
     }
-    if (open_operation(operation_index_) && reserve_operation_work()) {
+    if (open_operation(operation_index_) && start_operation()) {
       run_operation();
     }
     if (workspace.is_interrupted() && !context_.result.has_failed()) {
@@ -71,6 +73,10 @@ SliceEnd Evaluator::run_slice(WorkLimit limit) {
     if (workspace.take_large_read() && context_.record->large_read_count < UINT8_MAX) {
       ++context_.record->large_read_count;
     }
+  }
+  if (!context_.field_search.reduced_records.empty() && !context_.result.has_failed() &&
+      !delete_deadlines_of_empty_records(context_)) [[unlikely]] {
+    return workspace.get_slice_end();
   }
   if (!context_.nodes.is_empty() && !context_.result.has_failed() &&
       !context_.nodes.flush_nodes(workspace)) [[unlikely]] {
@@ -135,8 +141,12 @@ bool Evaluator::open_operation(std::uint32_t index) {
 }
 
 // Scans and the reads of list elements reserve more as they proceed.
-bool Evaluator::reserve_operation_work() {
+bool Evaluator::start_operation() {
   if (!has_operation_started_) {
+    context_.has_stale_deadline = false;
+    if (context_.record->find_deadline() != nullptr && !handle_stale_deadline(context_)) {
+      return false;
+    }
     const Operation& operation = *context_.operation;
     const std::size_t byte_count =
         operation.field.size() + operation.value.size() +

@@ -83,7 +83,7 @@ class Evaluator {
   // Sets the operation of context_, and what follows from its footprint. Returns false if it
   // interrupts the slice.
   bool open_operation(std::uint32_t index);
-  bool reserve_operation_work();
+  bool start_operation();
   void run_operation();
   std::string read_version();
   void apply_condition(bool is_true);

@@ -1,6 +1,7 @@
 #include "data/fields.h"
 
 #include "data/collection.h"
+#include "data/deadlines.h"
 #include "data/lists.h"
 #include "data/numbered_lists.h"
 #include "store/store_keys.h"
@@ -168,7 +169,7 @@ void set_field(OperationContext& context) {
 
 void delete_field(OperationContext& context) {
   if (clear_field(context)) {
-    context.workspace.delete_cell(*context.record, context.field_cell_name);
+    delete_field_cell(context);
   }
 }
 

@@ -128,15 +128,15 @@ OperationKind get_footprint_kind(const Operation& operation) {
   return operation.is_mutation() ? OperationKind::Set : OperationKind::Get;
 }
 
-// Returns operations, and a read of each record that has a mutation for which needs_read is true.
+// Returns operations, and a read of each record that has an operation for which needs_read is true.
 std::vector<Operation> add_reads_if(Operations operations, const auto& needs_read) {
   std::vector<Operation> result;
   result.reserve(operations.size() + 1);
-  std::string_view last_mutated_key;
+  std::string_view last_read_key;
   for (const Operation& operation : operations) {
     result.push_back(operation);
-    if (operation.is_mutation() && operation.key != last_mutated_key && needs_read(operation)) {
-      last_mutated_key = operation.key;
+    if (needs_read(operation) && operation.key != last_read_key) {
+      last_read_key = operation.key;
       result.push_back({OperationKind::GetPrefix, operation.key});
     }
   }
@@ -198,17 +198,19 @@ std::string encode_footprint(Operations operations) {
 }
 
 std::vector<Operation> add_record_reads(Operations operations) {
-  return add_reads_if(operations, [](const Operation& /*mutation*/) { return true; });
+  return add_reads_if(operations,
+                      [](const Operation& operation) { return operation.is_mutation(); });
 }
 
-std::vector<Operation> make_lock_footprint(Operations operations) {
-  return add_reads_if(operations, [&](const Operation& mutation) {
-    return !is_commuting_addition(mutation, operations);
+std::vector<Operation> make_lock_footprint(Operations operations, bool is_replay) {
+  return add_reads_if(operations, [&](const Operation& operation) {
+    return operation.is_mutation() ? !is_commuting_addition(operation, operations)
+                                   : reads_deadline(operation) && !is_replay;
   });
 }
 
-std::string encode_lock_footprint(Operations operations) {
-  std::vector<Operation> footprint = make_lock_footprint(operations);
+std::string encode_lock_footprint(Operations operations, bool is_replay) {
+  std::vector<Operation> footprint = make_lock_footprint(operations, is_replay);
   if (std::string encoded_footprint = encode_footprint(footprint);
       footprint.size() <= max_operation_count && encoded_footprint.size() <= max_request_bytes) {
     return encoded_footprint;
@@ -218,6 +220,8 @@ std::string encode_lock_footprint(Operations operations) {
   for (Operation& operation : footprint) {
     if (operation.is_mutation()) {
       operation = {OperationKind::DeleteRecord, operation.key};
+    } else if (reads_deadline(operation)) {
+      operation = {OperationKind::GetPrefix, operation.key};
     }
   }
   return encode_footprint(footprint);

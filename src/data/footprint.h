@@ -14,6 +14,12 @@ inline bool is_record_mutation(const Operation& operation) {
   return get_traits(operation.kind).footprint == OperationTraits::Footprint::WholeRecord;
 }
 
+// X10: the deletion of any field can delete the deadline, so locks treat this as a read of all
+// fields.
+inline bool reads_deadline(const Operation& operation) {
+  return get_traits(operation.kind).footprint == OperationTraits::Footprint::Deadline;
+}
+
 // K4: its footprint also has every record whose key starts with its `field`.
 inline bool covers_key_prefix(const Operation& operation) {
   return operation.kind == OperationKind::RequireKeyPrefixVersion;
@@ -41,11 +47,13 @@ std::string encode_footprint(Operations operations);
 // with the mutations of those records' other fields.
 std::vector<Operation> add_record_reads(Operations operations);
 
-// T9, T11: the same, except that a commuting addition gets no read.
-std::vector<Operation> make_lock_footprint(Operations operations);
+// T9, T11, X10: the same, except that a commuting addition gets no read, and a read of a deadline
+// gets one. A replay has no record with a deadline (X5), and its lock must not exclude a write that
+// the witnesses have accepted beside it.
+std::vector<Operation> make_lock_footprint(Operations operations, bool is_replay = false);
 
-// Returns a valid encoded list that has at least the conflicts of make_lock_footprint(operations).
-std::string encode_lock_footprint(Operations operations);
+// Returns a valid encoded list that has at least the conflicts of make_lock_footprint.
+std::string encode_lock_footprint(Operations operations, bool is_replay = false);
 
 // Returns InvalidArgument if a mutation could touch a field that matches one of patterns.
 Status check_strong_only_fields(Operations operations, std::span<const std::string> patterns);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/evaluation_limits.h"
 #include "data/additions.h"
@@ -77,6 +78,20 @@ struct OperationCursor {
   }
 };
 
+// X10: the searches for a field in records with a deadline.
+struct FieldSearch {
+  std::string next_name;                 // Where an interrupted one continues.
+  const Record* last_record = nullptr;   // Of the last complete search before an operation.
+  bool is_last_record_empty = false;     // Without the request's own writes.
+  std::vector<Record*> reduced_records;  // The request has deleted a field of each.
+
+  void reset_state() {
+    next_name.clear();
+    last_record = nullptr;
+    reduced_records.clear();
+  }
+};
+
 // The argument of the functions of each data type, which run `operation` on `record`. One that
 // interrupts the workspace is called again in a later slice, and its return value is ignored.
 struct OperationContext {
@@ -94,8 +109,10 @@ struct OperationContext {
   const Operation* operation = nullptr;
   Record* record = nullptr;
   OperationCursor cursor;
-  std::string field_cell_name;   // Of the operation's field or prefix.
-  std::string_view field_value;  // Of that cell, if the footprint is a field.
+  FieldSearch field_search;
+  bool has_stale_deadline = false;  // X10: the operation reads the deadline of an empty record.
+  std::string field_cell_name;      // Of the operation's field or prefix.
+  std::string_view field_value;     // Of that cell, if the footprint is a field.
   std::string name_buffer;
   ByteBuffer value_buffer;
   NodeBuffer nodes;

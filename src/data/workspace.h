@@ -30,6 +30,11 @@ class Workspace {
   void end_request();
   // Declares that no later step of the request reads a cell that it writes from now on.
   void skip_own_writes() { keeps_own_writes_ = false; }
+  void keep_own_writes() { keeps_own_writes_ = true; }
+  // True if the request has written the cell, or deleted its record.
+  [[nodiscard]] bool has_own_value(const Record& record, std::string_view name) const {
+    return own_cells_.contains({&record, name}) || is_cleared(record);
+  }
 
   void begin_slice(WorkLimit limit);
   [[nodiscard]] bool is_interrupted() const { return slice_end_ != SliceEnd::Complete; }

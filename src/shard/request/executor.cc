@@ -228,8 +228,8 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
   const Epoch epoch = is_replay ? request.epoch : Epoch::None;
   if (is_prepare) {
     entry.kind = EntryKind::Prepare;
-    const std::string footprint =
-        locks_only_fields ? encode_footprint(operations) : encode_lock_footprint(operations);
+    const std::string footprint = locks_only_fields ? encode_footprint(operations)
+                                                    : encode_lock_footprint(operations, is_replay);
     std::string deferred_effects;
     if (!evaluation.additions.empty() && entry.outcome == ErrorCode::Ok) {
       entry.effects = deferred_effects =

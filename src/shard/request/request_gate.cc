@@ -33,12 +33,6 @@ bool has_changed_key_prefix(const PendingVersions& versions, Operations operatio
   });
 }
 
-bool reads_deadline(Operations operations) {
-  return std::ranges::any_of(operations, [](const Operation& operation) {
-    return get_traits(operation.kind).footprint == OperationTraits::Footprint::Deadline;
-  });
-}
-
 constexpr std::uint32_t max_short_timeout_ms = 2000;  // G4: twice a shortened lease.
 
 // G4, T7: the holder of a lease may need a record that such a part's transaction has locked.
@@ -560,8 +554,8 @@ bool RequestGate::enforce_deadlines(Attempt& attempt) {
     const std::optional<std::int64_t> deadline = executor_.get_deadline(*record);
     if (!deadline) {
       executor_.queue_unassigned_key(*record);
-      attempt.depends_on_time |=
-          executor_.find_key_time_to_live(*record) && reads_deadline(attempt.operations);
+      attempt.depends_on_time |= executor_.find_key_time_to_live(*record) &&
+                                 std::ranges::any_of(attempt.operations, reads_deadline);
       continue;
     }
     attempt.depends_on_time = true;

@@ -35,6 +35,13 @@ ClientReply make_reply(ReplyKind kind, const Attempt& attempt, const Evaluation&
           .anchor_age_ms = attempt.anchor.age_ms};
 }
 
+// T3, X10: returns a transaction whose decision may change the result of a read, or null.
+const TransactionId* find_read_conflict(const LockTable& locks, Operations operations) {
+  return !locks.is_empty() && std::ranges::any_of(operations, reads_deadline)
+             ? locks.find_conflict(make_lock_footprint(operations))
+             : locks.find_conflict(operations);
+}
+
 // Returns Demand::entry_bytes. The entry of a read-only part has no large result (T5).
 std::size_t get_expanded_entry_bytes(const Attempt& attempt, const Evaluation& evaluation) {
   const std::size_t entry_bytes =
@@ -245,7 +252,7 @@ void RequestRules::run_causal_read(Attempt& attempt) {
   ReadPoint point{std::max(raft_.get_commit_index(), attempt.request.dependency.index)};
   // T3. The session may have seen another part of the lock's transaction. A transaction commits
   // only after its prepares are committed or fast, and C3 covers the fast ones.
-  if (committed_.get_locks().find_conflict(attempt.operations) != nullptr) {
+  if (find_read_conflict(committed_.get_locks(), attempt.operations) != nullptr) {
     // T7: a decision commits together with the next queued prepare, so only the latest state is
     // ever without a lock.
     run_strong_read(attempt);
@@ -322,7 +329,7 @@ void RequestRules::run_strong_read(Attempt& attempt) {
   if (!open_read(attempt)) {
     return;
   }
-  const TransactionId* transaction = latest_.get_locks().find_conflict(attempt.operations);
+  const TransactionId* transaction = find_read_conflict(latest_.get_locks(), attempt.operations);
   if (transaction != nullptr) {
     gate_.await_lock(attempt, *transaction);
     return;
