@@ -65,6 +65,58 @@ TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedChecksum) {
   expect_replay_despite_change([](ClientRequest& request) { request.checksum ^= 2; });
 }
 
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedIdAndChecksum) {
+  expect_replay_despite_change([](ClientRequest& request) {
+    request.id.sequence ^= 2;
+    request.checksum ^= 2;
+  });
+}
+
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedIdAndNoChecksum) {
+  expect_replay_despite_change([](ClientRequest& request) {
+    request.id.sequence ^= 2;
+    request.checksum = 0;
+    request.dependency = {Term{1}, 99};
+  });
+}
+
+TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneThatDoesNotDecode) {
+  expect_intact_replay([](std::string_view record) { return std::string(record.size(), '\xff'); });
+}
+
+// The three votes have the complete claim, a bad copy of it, and a rival claim with a lower id.
+TEST_F(WitnessChecksumScenario, ReplaysRequestThatResemblesBadCopyBeforeItsRival) {
+  start_cluster();
+  const std::vector<SimulatedNode*> followers = get_followers();
+  const TestSession rival = open_session();
+  filter_messages<ClientRequest>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+    return envelope.source == &rival.get_host() &&
+           envelope.destination != &followers[2]->get_host();
+  });
+  submit_request(rival, make_claim("player:17"));
+  wait_for_witness_records({followers[2]}, 1);
+  rival.client->crash_process(Failure::ProcessCrash);
+  ASSERT_TRUE(complete_unlogged_write(make_claim("player:42")).is_ok());
+  wait_for_leader().stop_process(Failure::PowerLoss);
+  followers[3]->stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().end_faults();
+  restrict_elections(followers[0]);
+  std::string changed_record;
+  rewrite_messages<VoteReply>([&](VoteReply& vote) {
+    if (vote.witness_records.empty() ||
+        vote.witness_records[0].find("player:42") == std::string::npos) {
+      return false;
+    }
+    vote.witness_records[0] = changed_record = change_owner(vote.witness_records[0], '9');
+    return true;
+  });
+
+  EXPECT_EQ(read_value("owner"), "player:42");
+  EXPECT_FALSE(changed_record.empty());
+  get_network().end_faults();
+}
+
 // R2 would skip that copy.
 TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedDependency) {
   expect_replay_despite_change([](ClientRequest& request) { request.dependency = {Term{1}, 99}; });

@@ -3,14 +3,31 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "common/instrumentation.h"
 #include "migration/witness_records.h"
+#include "shard/recovery/voter_copies.h"
 #include "shard/request/transaction_parts.h"
-#include "wire/request_checksum.h"
 
 namespace tandemkv {
+namespace {
+
+// S7: prefers the copies that have a checksum. That omits the settings bound, of which the weakest
+// counts.
+std::string_view select_copy(WitnessCopies copies, std::size_t threshold) {
+  const auto get_rank = [](const WitnessCopies::value_type& copy) {
+    const auto request = decode_trusted<ClientRequest>(copy.second);
+    return std::tuple(request.checksum != 0, request.settings_version_bound == 0,
+                      request.settings_version_bound);
+  };
+  const auto max_rank = get_rank(std::ranges::max(copies, {}, get_rank));
+  std::erase_if(copies, [&](const auto& copy) { return get_rank(copy) < max_rank; });
+  return select_replay_copy(copies, std::min(threshold, copies.size()));
+}
+
+}  // namespace
 
 Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Executor& executor,
                const RequestGate& gate, const ProgressTracker& progress,
@@ -30,67 +47,62 @@ Replay::Replay(const ShardEnvironment& environment, const RaftState& raft, Execu
     }
   }
   // Voters have sent only the records that are stamped with this log's last view entry.
-  // S7: a bad copy counts, since its witness has accepted the request, but only an intact one runs.
+  std::vector<VoterCopies> voters;
   std::map<RequestId, WitnessCopies> copies_by_id;
-  std::map<std::uint32_t, RequestId> ids_by_checksum;
   for (const Vote& vote : votes) {
-    for (const std::string& encoded_request : vote.witness_records) {
-      if (const auto request = decode_trusted<ClientRequest>(encoded_request);
-          is_request_intact(request)) {
-        copies_by_id[request.id].emplace_back(request.witness_time_ms, encoded_request);
-        ids_by_checksum[request.checksum] = request.id;
-      }
-    }
-  }
-  // If the change is in the id, the checksum still names the request.
-  const auto find_original_id = [&](std::string_view encoded_request) {
-    const auto request = decode_trusted<ClientRequest>(encoded_request);
-    const auto item = ids_by_checksum.find(request.checksum);
-    return is_request_intact(request) || item == ids_by_checksum.end() ? request.id : item->second;
-  };
-  std::map<RequestId, std::size_t> copy_counts;
-  std::size_t verified_vote_count = 0;
-  std::map<RequestId, std::size_t> verified_copy_counts;
-  for (const Vote& vote : votes) {
-    verified_vote_count += vote.trust == Trust::Verified ? 1 : 0;
-    for (const std::string& encoded_request : vote.witness_records) {
-      const RequestId id = find_original_id(encoded_request);
-      ++copy_counts[id];
-      verified_copy_counts[id] += vote.trust == Trust::Verified ? 1 : 0;
+    std::vector<std::string> intact_copies;
+    for (const auto& [id, copy] : voters.emplace_back(vote.witness_records).get_intact_copies()) {
+      copies_by_id[id].emplace_back(decode_trusted<ClientRequest>(copy).witness_time_ms, copy);
+      intact_copies.emplace_back(copy);
     }
     // A restarted witness can also hold records that it had dropped.
-    overlapping_ids_.merge(find_overlapping_ids(vote.witness_records, [this](const auto& request) {
-      return is_logged(request) || !is_request_intact(request);
-    }));
+    overlapping_ids_.merge(find_overlapping_ids(
+        intact_copies, [this](const auto& request) { return is_logged(request); }));
   }
   // S2, S3: a request completes early only after the view's leader has recorded it durably.
   const auto leader_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
     return vote.node == raft.find_view_leader() && vote.trust == Trust::Verified;
   });
   has_leader_vote_ = leader_vote != votes.end();
-  std::set<RequestId> leader_ids;
-  if (leader_vote != votes.end()) {
-    for (const std::string& encoded_request : leader_vote->witness_records) {
-      leader_ids.insert(find_original_id(encoded_request));
-    }
-  }
-  // A witness that has missed a conflict accepts writes to its records (D4). Such a write need not
-  // be deferred if threshold verified voters lack it, since it then has no superquorum (S3).
-  const auto is_disputed_and_incomplete = [&](const RequestId& id,
-                                              std::string_view encoded_request) {
-    decode_trusted_operations(decode_trusted<ClientRequest>(encoded_request).operations,
-                              operations_);
-    return verified_vote_count - verified_copy_counts[id] >= threshold && is_disputed();
-  };
+  // S7: a request that reaches the threshold only with bad copies may be incomplete, and conflict
+  // with a complete one. So these run last, in the order of their similarity to such a copy.
+  std::multimap<std::size_t, std::string_view> uncertain_requests;
   for (const auto& [id, copies] : copies_by_id) {
-    if (copy_counts[id] >= threshold && !is_deferred(id) &&
-        !is_disputed_and_incomplete(id, copies.front().second)) {
-      requests_.emplace_back(select_replay_copy(copies, std::min(threshold, copies.size())));
-      if (leader_vote != votes.end() && !leader_ids.contains(id)) {
-        incomplete_ids_.insert(id);
-      }
-      epoch_ = std::max(epoch_, decode_trusted<ClientRequest>(requests_.back()).epoch);
+    const std::string_view encoded_request = select_copy(copies, threshold);
+    const auto request = decode_trusted<ClientRequest>(encoded_request);
+    std::size_t copy_count = 0;
+    std::size_t lacking_count = 0;  // Of verified voters.
+    for (std::size_t index = 0; index < votes.size(); ++index) {
+      const bool may_have_request = voters[index].may_have_request(id);
+      copy_count += may_have_request ? 1 : 0;
+      lacking_count += !may_have_request && votes[index].trust == Trust::Verified ? 1 : 0;
     }
+    // A witness that has missed a conflict accepts writes to its records (D4). Such a write need
+    // not be deferred if threshold verified voters lack it, since it then has no superquorum (S3).
+    decode_trusted_operations(request.operations, operations_);
+    if (copy_count < threshold || is_deferred(id) ||
+        (lacking_count >= threshold && is_disputed())) {
+      continue;
+    }
+    if (copies.size() >= threshold) {
+      requests_.emplace_back(encoded_request);
+    } else {
+      std::size_t difference = SIZE_MAX;
+      for (const VoterCopies& voter : voters) {
+        if (!voter.get_intact_copies().contains(id)) {
+          difference = std::min(difference, voter.count_different_bytes(encoded_request));
+        }
+      }
+      uncertain_requests.emplace(difference, encoded_request);
+    }
+    if (has_leader_vote_ &&
+        !voters[static_cast<std::size_t>(leader_vote - votes.begin())].may_have_request(id)) {
+      incomplete_ids_.insert(id);
+    }
+    epoch_ = std::max(epoch_, request.epoch);
+  }
+  for (const auto& [difference, encoded_request] : uncertain_requests) {
+    requests_.emplace_back(encoded_request);
   }
 }
 

@@ -164,6 +164,10 @@ void Witness::drop_all_records() {
 
 void Witness::rewrite_wal_records() const {
   for (const auto& [id, record] : records_.get_items()) {
+    // S7: the process stops while the WAL still has the right copy, from which it can restart.
+    CHECK_INVARIANT(is_request_intact(decode_trusted<ClientRequest>(record.request)),
+                    "the witness record of sequence={} in shard={} has changed in memory",
+                    id.sequence, shard_);
     environment_.group_commit.append_record(WalWitness{shard_, record.request});
   }
 }
