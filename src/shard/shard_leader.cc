@@ -52,7 +52,17 @@ void ShardLeader::log_own_boot_id() {
   }
 }
 
+// R12. A deferred request may have completed under the earlier settings, so it must run first (D7).
+void ShardLeader::log_settings_version() {
+  if (const std::uint64_t version = environment_.info_sender.get_enforced_settings_version();
+      version > get_latest().get_settings_version() && get_unreplayed_count() == 0) [[unlikely]] {
+    executor_.append_entry(
+        {.kind = EntryKind::SettingsVersion, .detail = encode_to_string(version)});
+  }
+}
+
 void ShardLeader::finish_replay() {
+  log_settings_version();
   log_own_boot_id();
   if (get_unreplayed_count() > 0) {
     spdlog::error("node {} serves shard {} without the records of {} writes that it cannot replay",
@@ -283,6 +293,7 @@ void ShardLeader::run_timers() {
     if (rules_.has_lost_split()) [[unlikely]] {
       repeat_lost_split();
     }
+    log_settings_version();
     maintenance_.run_timers();
     if (get_unreplayed_count() > 0 && must_repeat_election()) [[unlikely]] {
       leader_.begin_resignation();

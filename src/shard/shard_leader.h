@@ -78,6 +78,11 @@ class ShardLeader {
 
   [[nodiscard]] const ExpiryScanner& get_expiry_scanner() const { return expiry_scanner_; }
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
+  // R12: a failover could replay a write that this node's settings refuse.
+  [[nodiscard]] bool has_unlogged_settings(const ControlState& committed) const {
+    return environment_.info_sender.get_enforced_settings_version() >
+           committed.get_settings_version();
+  }
   // While there are any, the effects of acknowledged writes may be missing from the log (D7).
   [[nodiscard]] std::size_t get_unreplayed_count() const {
     return get_latest().get_unreplayed().get_requests().size();
@@ -89,6 +94,7 @@ class ShardLeader {
 
  private:
   void log_own_boot_id();
+  void log_settings_version();
   void finish_replay();
   [[nodiscard]] bool must_repeat_election() const;
   void log_unlogged_mismatch();

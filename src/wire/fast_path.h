@@ -59,6 +59,7 @@ struct FastPathInput {
   LogIndex commit_index = 0;
   LogIndex dependency_index = 0;
   LogIndex prefix_release_index = 0;  // K4: see Executor::get_prefix_release_index.
+  bool is_outdated = false;  // R12: the log has later settings than the request and the leader.
   // The remaining fields are those of its Evaluation.
   LogIndex last_write_index = 0;
   ErrorCode outcome = ErrorCode::Ok;
@@ -76,6 +77,9 @@ inline SlowReason find_slow_reason(const FastPathInput& input) {
   if (input.last_write_index > input.commit_index ||
       input.prefix_release_index > input.commit_index) {
     return SlowReason::PendingWrite;
+  }
+  if (input.is_outdated) {
+    return SlowReason::OldView;
   }
   // A pending entry outside the footprint may have caused either of these.
   if (input.outcome == ErrorCode::Conflict || input.has_reached_size_limit) {

@@ -362,6 +362,9 @@ struct ClientRequest {
   [[nodiscard]] bool is_fenced(LogIndex fence_index) const {
     return fence_bound != 0 && fence_index >= fence_bound;
   }
+  [[nodiscard]] bool is_outdated(std::uint64_t settings_version) const {
+    return settings_version_bound != 0 && settings_version >= settings_version_bound;
+  }
   [[nodiscard]] bool is_parallel_prepare() const {
     return kind == RequestKind::Prepare && transactions.size() > 1;
   }

@@ -168,8 +168,7 @@ void RequestBatch::run_request(const DecodedRequest& item) {
           ? check_request_counters(request, environment_.clock.get_wall_time_ms(), known_epoch)
           : item.status;
   Replica* const replica = replicas_.find_replica(request.shard);
-  const bool is_outdated = request.settings_version_bound != 0 &&
-                           replicas_.get_map().settings.version >= request.settings_version_bound;
+  const bool is_outdated = request.is_outdated(replicas_.get_map().settings.version);
   if (status.is_ok() && replica != nullptr && !is_outdated) [[likely]] {
     sample_key(item);
     replica->handle_request(connection, request, item.encoded_request, item.operations);

@@ -16,6 +16,17 @@ class SettingsScenario : public ScenarioTest {
     wait_until("the change commits",
                [&] { return node.get_node().get_cluster_map().settings.version > version; });
   }
+
+  // As a gateway submits a write without an idempotency key.
+  PendingReply submit_plain_write(const TestSession& session, std::uint64_t settings_version) {
+    const auto pending_reply = std::make_shared<std::optional<Reply>>();
+    session.client->get_process().post_event([=, this] {
+      session.client->get_core().submit_bounded_request(
+          /*session=*/1000, 1, make_set(Consistency::Strong, "coins", "2"), settings_version + 1,
+          [pending_reply](Reply reply) { *pending_reply = std::move(reply); });
+    });
+    return pending_reply;
+  }
 };
 
 TEST_F(SettingsScenario, LeaderThatMissedChangeLearnsItFromItsVoters) {
@@ -23,6 +34,8 @@ TEST_F(SettingsScenario, LeaderThatMissedChangeLearnsItFromItsVoters) {
   SimulatedNode& leader = wait_for_leader();
   SimulatedNode& absent_node = *get_followers().front();
   absent_node.stop_process(Failure::ProcessCrash);
+  // A voter that had the entry of the change (R12) would not vote for the absent node.
+  const FilterId appends = drop_appends();
   change_setting("strong_only_fields=['coins']");
   run_for(1s);
   filter_messages<ClientRequest>(FilterAction::Drop,
@@ -31,6 +44,8 @@ TEST_F(SettingsScenario, LeaderThatMissedChangeLearnsItFromItsVoters) {
                                  });
   restrict_elections(&absent_node);
   leader.stop_process(Failure::ProcessCrash);
+  run_for(1ms);  // The filter drops the Appends that are in flight.
+  get_network().remove_filter(appends);
   absent_node.start_process();
   ASSERT_EQ(&wait_for_leader(), &absent_node);
 
@@ -61,6 +76,62 @@ TEST_F(SettingsScenario, WriteThatWaitsDuringChangeMeetsNewStrongOnlyFields) {
   EXPECT_FALSE(wait_for_reply(bounded_reply).is_ok());
   EXPECT_EQ(core.get_strong_only_fields().patterns, std::vector<std::string>{"coins"});
   EXPECT_EQ(read_value("coins"), "absent");
+}
+
+// R12. One copy is the replay threshold of three replicas.
+TEST_F(SettingsScenario, DoesNotReplayPlainWriteThatOnlyOutdatedWitnessAccepted) {
+  options_.replica_count = 3;
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& witness = *get_followers().front();
+  const std::uint64_t version = leader.get_node().get_cluster_map().settings.version;
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    if (&node != &witness) {
+      get_network().block_route(node.get_host(), witness.get_host());
+      get_network().block_route(witness.get_host(), node.get_host());
+    }
+  }
+  change_setting("strong_only_fields=['coins']");
+  wait_until("the shard has logged the change", [&] {
+    return leader.get_state(first_shard).get_committed().get_settings_version() > version;
+  });
+  submit_plain_write(session, version);
+  wait_for_witness_records({&witness}, 1);
+  session.client->crash_process(Failure::ProcessCrash);
+  leader.stop_process(Failure::PowerLoss);
+  get_network().end_faults();
+
+  EXPECT_EQ(read_value("coins"), "absent");
+}
+
+TEST_F(SettingsScenario, ReplaysPlainWriteThatCompletedBeforeChange) {
+  options_.replica_count = 3;
+  start_cluster();
+  const TestSession session = open_session();
+  SimulatedNode& leader = wait_for_leader();
+  const std::uint64_t version = leader.get_node().get_cluster_map().settings.version;
+  const FilterId filter = drop_appends();
+  ASSERT_TRUE(wait_for_reply(submit_plain_write(session, version)).used_fast_path);
+  session.client->crash_process(Failure::ProcessCrash);
+  const std::vector<SimulatedNode*> followers = get_followers();
+  change_setting("strong_only_fields=['coins']");
+  wait_until("the followers have the change", [&] {
+    return std::ranges::all_of(followers, [&](const SimulatedNode* node) {
+      return node->get_node().get_cluster_map().settings.version > version;
+    });
+  });
+  leader.stop_process(Failure::PowerLoss);
+  run_for(1ms);
+  get_network().remove_filter(filter);
+
+  SimulatedClient* const reader = open_session().client;  // The history lacks the write.
+  EXPECT_EQ(execute_request({reader, reader->open_unrecorded_session()},
+                            make_get(Consistency::Strong, "coins"))
+                .results.at(0)
+                .value,
+            "2");
+  EXPECT_EQ(wait_for_leader().get_counters().replayed_writes, 1);
 }
 
 TEST_F(SettingsScenario, LowersHeartbeatIntervalWithoutElection) {

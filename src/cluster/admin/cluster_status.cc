@@ -118,6 +118,7 @@ void add_leader_report(ShardStatus& status, const ReplicaReport& leader,
                        const ReplicaReports& replicas) {
   status.leader = leader.leader;
   status.has_undamaged_leader = !is_damaged(leader.condition);
+  status.has_unlogged_settings = leader.has_unlogged_settings;
   status.pending_entry_count = leader.last_index - leader.commit_index;
   status.waiting_request_count = leader.waiting_request_count;
   status.requests_per_second = leader.request_rate;

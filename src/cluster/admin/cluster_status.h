@@ -42,8 +42,9 @@ struct NodeStatus {
 struct ShardStatus {
   ShardId shard{};
   bool is_available = false;
-  NodeId leader = NodeId::None;       // None unless the leader has answered.
-  bool has_undamaged_leader = false;  // Not in the JSON form.
+  NodeId leader = NodeId::None;        // None unless the leader has answered.
+  bool has_undamaged_leader = false;   // Not in the JSON form.
+  bool has_unlogged_settings = false;  // As in ReplicaReport. Not in the JSON form.
   Term term = Term::None;
   std::vector<NodeId> voters;
   // Those that respond, are verified and undamaged, and have caught up. Not in the JSON form.

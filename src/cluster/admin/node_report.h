@@ -50,7 +50,9 @@ struct ReplicaReport {
   std::uint64_t waiting_request_count = 0;
   std::string hash_mismatch;  // D4: the versions among which the last scrub could not choose.
   std::uint64_t unreplayed_count = 0;  // D7
-  std::uint64_t request_rate = 0;      // Per second.
+  // R12: the committed log lacks the version of this leader's settings.
+  bool has_unlogged_settings = false;
+  std::uint64_t request_rate = 0;  // Per second.
   std::uint64_t stored_bytes = 0;
 };
 
@@ -116,13 +118,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(CellCondition, {{CellCondition::Intact, "intact"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FollowerReport, node, trust, match_index,
                                                 is_responsive, needs_snapshot, condition,
                                                 is_lagging)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicaReport, shard, term, leader, is_serving,
-                                                trust, commit_index, last_index, last_term,
-                                                view_index, voters, stored_indexes, followers,
-                                                waiting_request_count, condition, scrub_time_ms,
-                                                hash_mismatch, is_suspended, has_log_conflict,
-                                                is_exclusion_revocable, is_vouch_pending,
-                                                unreplayed_count, request_rate, stored_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    ReplicaReport, shard, term, leader, is_serving, trust, commit_index, last_index, last_term,
+    view_index, voters, stored_indexes, followers, waiting_request_count, condition, scrub_time_ms,
+    hash_mismatch, is_suspended, has_log_conflict, is_exclusion_revocable, is_vouch_pending,
+    unreplayed_count, has_unlogged_settings, request_rate, stored_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, legacy_nodes, process, map_version, replica_count, leader_count, leaderless_count,

@@ -15,6 +15,8 @@ constexpr std::chrono::seconds enforcement_timeout{15};
 
 // A node gets the settings from each peer before that peer's vote. So no leader with the old ones
 // can commit once the present leader and a majority have stored them, however a move then ends.
+// The witness of a node without them accepts outdated writes, whose replay only the log can
+// prevent.
 std::vector<ShardId> list_unenforced_shards(const ClusterStatus& status,
                                             const std::set<NodeId>& synced_nodes) {
   std::vector<ShardId> shards;
@@ -27,8 +29,9 @@ std::vector<ShardId> list_unenforced_shards(const ClusterStatus& status,
     }
     const std::size_t missing_count =
         std::ranges::count_if(members, [&](NodeId node) { return !synced_nodes.contains(node); });
-    if (missing_count > 0 && (2 * missing_count >= shard.voters.size() || !shard.is_available ||
-                              !synced_nodes.contains(shard.leader))) {
+    if (missing_count > 0 &&
+        (2 * missing_count >= shard.voters.size() || !shard.is_available ||
+         !synced_nodes.contains(shard.leader) || shard.has_unlogged_settings)) {
       shards.push_back(shard.shard);
     }
   }

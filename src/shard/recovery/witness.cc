@@ -114,7 +114,6 @@ SlowReason Witness::record_request(const ClientRequest& request, Operations oper
   // X5: a witness cannot confirm its clock, so no replay of its record may depend on the time.
   ClientRequest timed_request = request;
   timed_request.witness_time_ms = INT64_MAX;
-  timed_request.settings_version_bound = 0;  // A replay does not test it.
   timed_request.start_time_us = 0;
   ByteBuffer& encoded_request = environment_.scratch.encoded_record;
   encoded_request.clear_contents();

@@ -484,8 +484,7 @@ bool RequestRules::refuse_outdated_write(const Attempt& attempt) {
     return false;
   }
   const StrongOnlyFields fields = environment_.info_sender.get_strong_only_fields();
-  if (request.settings_version_bound != 0 &&
-      fields.settings_version >= request.settings_version_bound) {
+  if (request.is_outdated(fields.settings_version)) {
     replies_.send_reply(attempt.get_address(),
                         {.kind = ReplyKind::OutdatedSettings, .result = encode_to_string(fields)});
     return true;
@@ -511,6 +510,7 @@ void RequestRules::answer_strong_write(const Attempt& attempt, const Evaluation&
                         .commit_index = commit_index,
                         .dependency_index = request.dependency.index,
                         .prefix_release_index = executor_.get_prefix_release_index(),
+                        .is_outdated = request.is_outdated(latest_.get_settings_version()),
                         .last_write_index = evaluation.last_write_index,
                         .outcome = evaluation.outcome,
                         .result_bytes = evaluation.result.size(),

@@ -114,6 +114,10 @@ void ControlState::apply_entry(const Entry& entry, LogIndex index, FreedResults 
       fence_index_ = index;
       has_extensions_ = true;
       break;
+    case EntryKind::SettingsVersion:
+      settings_version_ = decode_trusted<std::uint64_t>(entry.detail);
+      has_extensions_ = true;
+      break;
     case EntryKind::HashMismatch:
       apply_hash_mismatch(decode_trusted<HashMismatch>(entry.detail));
       has_extensions_ = true;
@@ -330,7 +334,8 @@ ControlCapture ControlState::begin_capture(LogIndex last_index) const {
   }
   encode_extensions(buffer);
   // Replicas of 0.4.0 must decode the state, and compute the same hash.
-  const bool encodes_split = !split_.split_hashes.empty() || role_index_ != 0;
+  const bool encodes_split =
+      !split_.split_hashes.empty() || role_index_ != 0 || settings_version_ != 0;
   const bool encodes_damage = past_mismatches_.is_set() || !unreplayed_.is_empty() || encodes_split;
   if (fence_index_ != 0 || encodes_damage) {
     encode_fields(buffer, fence_index_);
@@ -340,6 +345,9 @@ ControlCapture ControlState::begin_capture(LogIndex last_index) const {
   }
   if (encodes_split) {
     encode_fields(buffer, split_, role_, role_index_);
+  }
+  if (settings_version_ != 0) {
+    encode_fields(buffer, settings_version_);
   }
   return capture;
 }
@@ -414,6 +422,7 @@ ControlState ControlState::decode_state(std::string_view bytes) {
   decoder.visit_added(unreplayed_requests);
   decoder.visit_added(state.past_mismatches_);
   decoder.visit_added(state.split_, state.role_, state.role_index_);
+  decoder.visit_added(state.settings_version_);
   for (UnreplayedRequest& request : unreplayed_requests) {
     state.unreplayed_.add_request(std::move(request));
   }

@@ -138,6 +138,8 @@ class ControlState {
   [[nodiscard]] Epoch get_entry_epoch() const { return entry_epoch_; }
   // R10: of the last fence entry, or 0.
   [[nodiscard]] LogIndex get_fence_index() const { return fence_index_; }
+  // R12: of the last SettingsVersion entry, or 0.
+  [[nodiscard]] std::uint64_t get_settings_version() const { return settings_version_; }
   // Whether it applies to a given replica is for CellIntegrity::get_hash_mismatch to say (D4).
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const { return hash_mismatch_; }
   // The records of every mismatch so far. Its marker_index is that of the last one that has ended,
@@ -185,6 +187,7 @@ class ControlState {
   View view_;
   Epoch entry_epoch_ = Epoch::None;
   LogIndex fence_index_ = 0;
+  std::uint64_t settings_version_ = 0;
   HashMismatch hash_mismatch_;
   HashMismatch past_mismatches_;
   UnreplayedRequests unreplayed_;
