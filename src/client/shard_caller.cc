@@ -180,7 +180,8 @@ void ShardCaller::send_attempt(Call& call, const ShardRoute& route) {
                              !request.waits_for_lock && call.options.uses_witnesses &&
                              witness_policy_.is_fast_path_possible(route, request);
   request.view = call.has_witness_records ? route.view : Position{};
-  request.checksum = is_witnessed(request.kind) ? compute_request_checksum(request) : 0;
+  const bool has_checksum = is_witnessed(request.kind) || request.kind == RequestKind::CausalWrite;
+  request.checksum = has_checksum ? compute_request_checksum(request) : 0;
   if (is_causal(request.kind)) {
     time_anchor_.stamp_request(request);
   }

@@ -88,6 +88,7 @@ class ShardLeader {
     return get_latest().get_unreplayed().get_requests().size();
   }
   [[nodiscard]] SnapshotTransfers& get_snapshot_transfers() { return snapshot_transfers_; }
+  [[nodiscard]] const WaitQueues& get_queues() const { return queues_; }
   [[nodiscard]] std::size_t get_waiting_count() const {
     return queues_.get_waiters().size() + replies_.get_size();
   }

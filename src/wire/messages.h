@@ -343,7 +343,7 @@ struct ClientRequest {
   // X9, only for the causal kinds: an upper bound of the cluster time at the submission, or 0.
   std::int64_t time_bound_ms = 0;
   MachineId machine_id = MachineId::Unknown;  // Whose clock has measured that bound.
-  std::uint32_t checksum = 0;                 // S7: of a strong write or prepare, or else 0.
+  std::uint32_t checksum = 0;                 // S7: of a write or prepare, or else 0.
   // T7: the cluster time at which a part's transaction was first attempted, or 0. It only orders
   // waits, so a wrong clock changes no answer.
   std::int64_t start_time_us = 0;
@@ -391,7 +391,9 @@ struct ClientRequest {
     visit.visit_added_if(has_lease_fields, self.is_renewed, self.unused_lease_id);
     visit.visit_added_if(has_fence_bound, self.fence_bound);
     if (is_causal(self.kind)) {
-      visit.visit_added_if(self.time_bound_ms != 0, self.time_bound_ms, self.machine_id);
+      visit.visit_added_if(self.time_bound_ms != 0 || self.checksum != 0, self.time_bound_ms,
+                           self.machine_id);
+      visit.visit_added_if(self.checksum != 0, self.checksum);
       return;
     }
     visit.visit_added_if(self.checksum != 0 || has_order, self.checksum);

@@ -122,6 +122,44 @@ TEST_F(WitnessChecksumScenario, ReplaysIntactCopyBesideOneWithChangedDependency)
   expect_replay_despite_change([](ClientRequest& request) { request.dependency = {Term{1}, 99}; });
 }
 
+TEST_F(WitnessChecksumScenario, LeaderDoesNotExecuteChangedCausalWrite) {
+  start_cluster();
+  const TestSession session = open_session();
+  std::string changed_operations;
+  rewrite_messages<ClientRequest>([&](ClientRequest& request) {
+    if (request.kind != RequestKind::CausalWrite || !changed_operations.empty()) {
+      return false;
+    }
+    request.operations = changed_operations = change_owner(request.operations, '9');
+    return true;
+  });
+
+  ASSERT_TRUE(
+      execute_request(session, make_set(Consistency::Causal, "owner", "player:42")).is_ok());
+  get_network().end_faults();
+
+  EXPECT_FALSE(changed_operations.empty());
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
+TEST_F(WitnessChecksumScenario, LeaderDoesNotExecuteWriteThatChangedDuringItsWait) {
+  start_cluster();
+  const TestSession session = open_session();
+  ShardLeader& leader = *wait_for_leader().get_node().find_replica(first_shard)->get_leader();
+  leader.pause_writes(5s);
+  const PendingReply reply =
+      submit_request(session, make_set(Consistency::Causal, "owner", "player:42"));
+  wait_until("the write waits", [&] { return leader.get_waiting_count() == 1; });
+  for (const auto& [id, waiter] : leader.get_queues().get_waiters()) {
+    const std::string changed_request = change_owner(waiter.encoded_request, '9');
+    std::ranges::copy(changed_request, const_cast<char*>(waiter.encoded_request.data()));
+  }
+  leader.pause_writes(Duration::zero());
+
+  EXPECT_TRUE(wait_for_reply(reply).is_ok());
+  EXPECT_EQ(read_value("owner"), "player:42");
+}
+
 // The second attempt has no stamp.
 TEST_F(WitnessChecksumScenario, LeaderDoesNotExecuteChangedRequest) {
   start_cluster();

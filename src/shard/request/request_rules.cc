@@ -11,6 +11,7 @@
 #include "shard/request/request_validation.h"
 #include "shard/request/transaction_parts.h"
 #include "wire/fast_path.h"
+#include "wire/request_checksum.h"
 
 namespace tandemkv {
 namespace {
@@ -456,6 +457,12 @@ void RequestRules::run_write(Attempt& attempt) {
                               {.result_bytes = evaluation.result.size(),
                                .holds_reply = request.is_read_only,
                                .entry_bytes = get_expanded_entry_bytes(attempt, evaluation)})) {
+    return;
+  }
+  // S7: the request was verified on arrival, and may have changed in memory during a wait.
+  if (attempt.waiter != nullptr && !is_request_intact(request)) [[unlikely]] {
+    ++environment_.counters.leader_verdicts[to_integer(SlowReason::BadChecksum)];
+    replies_.send_reply(attempt.get_address(), {.kind = ReplyKind::Interrupted});
     return;
   }
   executor_.append_write(request, attempt.operations, evaluation, /*is_replay=*/false);
