@@ -345,14 +345,28 @@ void merge_part_result(const RequestPlan& plan, const CallResult& result,
   }
 }
 
+std::size_t get_max_vote_bytes(const RequestPlan& plan) {
+  // Exceeds what the part gains besides the votes: the fingerprint and operation indexes.
+  constexpr std::size_t max_outcome_header_bytes = 4 * max_operation_count;
+  constexpr std::size_t max_part_bytes = max_request_bytes + max_stored_outcome_bytes;
+  const std::size_t used_bytes = plan.parts.front().operations.size() + max_outcome_header_bytes;
+  return std::min(max_stored_outcome_bytes, max_part_bytes - std::min(used_bytes, max_part_bytes));
+}
+
 std::string encode_key_part(const RequestPlan& plan, std::string_view votes) {
   const RequestPart& part = plan.parts.front();
+  std::size_t omitted_bytes = 0;
+  if (votes.size() > get_max_vote_bytes(plan)) [[unlikely]] {
+    omitted_bytes = std::max(std::exchange(votes, {}).size(), max_stored_outcome_bytes);
+  }
   const std::string outcome_prefix = encode_to_string(plan.fingerprint) + std::string(votes) +
                                      encode_to_string(part.operation_indexes);
   std::string encoded_operations;
   for (Operation& operation : decode_unchecked_operations(part.operations)) {
-    operation.value =
-        operation.kind == OperationKind::StoreOutcome ? outcome_prefix : operation.value;
+    if (operation.kind == OperationKind::StoreOutcome) {
+      operation.value = outcome_prefix;
+      operation.integer += omitted_bytes_factor * static_cast<std::int64_t>(omitted_bytes);
+    }
     append_operation(encoded_operations, operation);
   }
   return encoded_operations;

@@ -91,6 +91,9 @@ class RequestPlanner {
 // For a request with idempotency keys. votes holds the encoded PartOutcomes of the other parts.
 std::string encode_key_part(const RequestPlan& plan, std::string_view votes);
 
+// The size of the votes that encode_key_part includes. Larger ones make the part fail.
+std::size_t get_max_vote_bytes(const RequestPlan& plan);
+
 // I3: returns the request that stores failures, which are encoded PartOutcomes, under all
 // idempotency keys of plan. It fails with Duplicate if one of them is in use.
 RequestPlan plan_failure_claim(const RequestPlan& plan, std::string_view failures);

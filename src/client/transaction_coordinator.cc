@@ -167,7 +167,8 @@ void TransactionCoordinator::advance_attempt(const TransactionPointer& transacti
   if (sent_count < part_count && reply.is_ok()) {
     if (context_.is_closed) {
       reply.status = {ErrorCode::Unavailable, "the client was closed"};
-    } else if (sent_count == prepare_count && transaction->plan.has_idempotency_key) {
+    } else if (sent_count == prepare_count && transaction->plan.has_idempotency_key &&
+               !context_.has_cluster_version(5)) {
       reply.status = transaction->votes.enforce_size_limit(transaction->plan);
     }
   }

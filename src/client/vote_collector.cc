@@ -1,7 +1,5 @@
 #include "client/vote_collector.h"
 
-#include <algorithm>
-
 #include "common/instrumentation.h"
 #include "wire/codec.h"
 #include "wire/idempotency_record.h"
@@ -9,12 +7,6 @@
 #include "wire/results.h"
 
 namespace tandemkv {
-namespace {
-
-// Exceeds what the decider's part gains besides the votes: the fingerprint and operation indexes.
-constexpr std::size_t max_outcome_header_bytes = 4 * max_operation_count;
-
-}  // namespace
 
 void VoteCollector::add_vote(const CallResult& vote,
                              std::span<const std::uint32_t> operation_indexes) {
@@ -28,10 +20,7 @@ void VoteCollector::add_vote(const CallResult& vote,
 }
 
 Status VoteCollector::enforce_size_limit(const RequestPlan& plan) {
-  const std::size_t used_bytes = plan.parts.front().operations.size() + max_outcome_header_bytes;
-  constexpr std::size_t max_part_bytes = max_request_bytes + max_stored_outcome_bytes;
-  const std::size_t limit =
-      std::min(max_stored_outcome_bytes, max_part_bytes - std::min(used_bytes, max_part_bytes));
+  const std::size_t limit = get_max_vote_bytes(plan);
   if (successes_.size() <= limit) {
     return {};
   }

@@ -13,6 +13,7 @@ class VoteCollector {
  public:
   void add_vote(const CallResult& vote, std::span<const std::uint32_t> operation_indexes);
   // Fails the request, and returns the error, if the decider could not store the votes' results.
+  // Only for cluster version 4, whose deciders cannot report that after their own failures.
   Status enforce_size_limit(const RequestPlan& plan);
   // True if a part has failed and every part that was sent has been evaluated, so that the failure
   // is no transient error and no effect of an earlier request with one of their keys.

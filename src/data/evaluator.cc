@@ -107,7 +107,9 @@ Evaluation Evaluator::get_evaluation() const {
           totals.has_reached_size_limit,
           totals.depends_on_time,
           /*result_buffer=*/nullptr,
-          context_.additions.get_view()};
+          context_.additions.get_view(),
+          /*awaits_additions=*/false,
+          totals.exceeds_outcome_limit};
 }
 
 std::vector<CellLoad> Evaluator::list_missing_cells() {
@@ -312,22 +314,28 @@ void Evaluator::apply_condition(bool is_true) {
 }
 
 bool Evaluator::is_record_used_again() {
-  const std::span<Record* const> later_records = input_.records.subspan(operation_index_ + 1);
-  context_.workspace.record_work(later_records.size() / 64);
-  return std::ranges::find(later_records, context_.record) != later_records.end();
+  context_.workspace.record_work((input_.records.size() - operation_index_ - 1) / 64);
+  for (std::size_t index = operation_index_ + 1; index < input_.records.size(); ++index) {
+    if (input_.records[index] == context_.record && !is_false_condition(input_.operations[index])) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // I2. One entry holds the outcome and the effects, so no failover or backup has only one of them.
 void Evaluator::store_outcome(const Savepoint& savepoint) {
   const Operation& operation = input_.operations[savepoint.operation_index];
   ResultBuilder& result = context_.result;
-  if (const std::size_t size = operation.value.size() + result.get_items().size();
-      size > max_stored_outcome_bytes) {
+  if (const std::size_t size = operation.value.size() + result.get_items().size() +
+                               static_cast<std::uint64_t>(operation.integer) / omitted_bytes_factor;
+      size > max_stored_outcome_bytes && !result.has_failed()) {
+    context_.totals.exceeds_outcome_limit = true;
     result.set_operation_index(0);
     result.fail_request(ErrorCode::InvalidArgument,
                         describe_outcome_limit(size, max_stored_outcome_bytes));
   }
-  if (result.has_failed() && operation.integer == success_only_mode) {
+  if (result.has_failed() && (operation.integer & success_only_mode) != 0) {
     context_.workspace.truncate_effects(0);
     return;
   }

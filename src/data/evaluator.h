@@ -39,6 +39,8 @@ struct Evaluation {
   std::string_view additions;  // T11: the amounts of the AddToField operations that have run.
   // T11: the outcome is Conflict, since an overflow depends on undecided additions.
   bool awaits_additions = false;
+  bool exceeds_outcome_limit =
+      false;  // I2: no operation has failed, but the results are too large.
 };
 
 // Computes the result and the effects of operations in slices, and changes no cell.

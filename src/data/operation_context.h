@@ -29,6 +29,7 @@ struct RequestTotals {
   bool has_reached_size_limit = false;
   bool depends_on_time = false;
   bool awaits_additions = false;
+  bool exceeds_outcome_limit = false;
 };
 
 // The first byte of Range::cursor, before the name of a field or the key of an item.

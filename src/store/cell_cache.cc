@@ -160,6 +160,18 @@ bool CellCache::complete_if_absent(Record& record) {
   return record.is_complete;
 }
 
+void CellCache::begin_load(Record& record) {
+  ++record.pin_count;
+  ++load_counts_[&record];
+}
+
+void CellCache::end_load(Record& record) {
+  --record.pin_count;
+  if (const auto count = load_counts_.find(&record); --count->second == 0) {
+    load_counts_.erase(count);
+  }
+}
+
 void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callback) {
   Record& record = *load.record;
   std::vector<LoadCallback>& callbacks = (*load_callbacks_)[{&record, load.first_name}];
@@ -167,7 +179,7 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
   if (callbacks.size() > 1) {
     return;
   }
-  ++record.pin_count;
+  begin_load(record);
   ++account_.load_count;
   account_.load_start_times.push_back(now);
   set_store_prefix(record.get_key());
@@ -180,7 +192,7 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
       return;
     }
     const bool is_loaded = result.is_ok();
-    --record.pin_count;
+    end_load(record);
     if (is_loaded) {
       merge_stored_cells(load, result->pairs.get_view(), result->next_key);
     }
@@ -199,7 +211,7 @@ void CellCache::load_cells(const CellLoad& load, Instant now, LoadCallback callb
 void CellCache::load_neighbors(std::vector<Record*> records, std::size_t max_bytes,
                                std::function<void()> callback) {
   for (Record* record : records) {
-    ++record->pin_count;
+    begin_load(*record);
   }
   set_store_prefix(records.back()->get_key());
   KeyRange range = get_prefix_range(store_key_);
@@ -212,7 +224,7 @@ void CellCache::load_neighbors(std::vector<Record*> records, std::size_t max_byt
                         return;
                       }
                       for (Record* record : records) {
-                        --record->pin_count;
+                        end_load(*record);
                       }
                       if (result.is_ok()) {
                         merge_neighbors(records, *result);

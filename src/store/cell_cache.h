@@ -212,6 +212,9 @@ class CellCache {
     }
   };
 
+  // Every read of the store that may add cells to record is between these two calls.
+  void begin_load(Record& record);
+  void end_load(Record& record);
   void mark_dirty(Record& record);
   void change_replay_bytes(std::size_t old_bytes, std::size_t new_bytes) {
     const auto difference = static_cast<std::int64_t>(new_bytes - old_bytes);
@@ -273,6 +276,7 @@ class CellCache {
   ByteBuffer frozen_pairs_;                 // The values that writes during a freeze replaced.
   // The names whose cells are cached, of each record that is partly loaded.
   absl::flat_hash_map<const Record*, RangeSet<std::string>> loaded_names_;
+  absl::flat_hash_map<const Record*, std::size_t> load_counts_;  // Of all kinds, in progress.
   std::string store_key_;
   std::size_t store_prefix_size_ = 0;
   // Store callbacks hold weak references, which expire with the cache.

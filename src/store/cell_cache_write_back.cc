@@ -227,8 +227,7 @@ std::string CellCache::unload_cells(Record& record, std::string_view first_name,
                   "first_name={} and end_name={} are no range behind the deadline",
                   quote_bytes(first_name), quote_bytes(end_name));
   // A load in progress may return an older value than that of a clean cell.
-  const auto loads_record = [&](const auto& load) { return load.first.first == &record; };
-  if (!is_stored(record) || std::ranges::any_of(*load_callbacks_, loads_record)) {
+  if (!is_stored(record) || load_counts_.contains(&record)) {
     return std::string(first_name);
   }
   if (std::exchange(record.is_complete, false)) {

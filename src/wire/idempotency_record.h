@@ -42,6 +42,10 @@ struct PartOutcome {
 
 // As the `integer` of StoreOutcome: a failure has no effect. A leader of release 0.3.3 ignores it.
 inline constexpr std::int64_t success_only_mode = 1;
+// From cluster version 5 on, that `integer` also has this times the bytes of the other shards'
+// results, if `value` omits them for their size. The part then fails unless an operation of it
+// does.
+inline constexpr std::int64_t omitted_bytes_factor = 2;
 
 // What the record of a key tells a request. Of several keys, the highest state counts.
 enum class KeyState : std::uint8_t { Unused, OtherFailed, OtherApplied, Replaced, Repeated };

@@ -65,6 +65,20 @@ std::string find_violation(const Operation& operation) {
   return {};
 }
 
+// Counts the bytes of the operations that a client adds to a request: those of idempotency keys,
+// with the results of other shards (I2), and the conditions of a confirmation (T8).
+std::size_t count_added_bytes(Operations operations) {
+  std::string added_operations;
+  for (const Operation& operation : operations) {
+    if (is_false_condition(operation) ||
+        (is_idempotency_record(operation.key) &&
+         (operation.is_mutation() || operation.kind == OperationKind::RequireUnclaimed))) {
+      append_operation(added_operations, operation);
+    }
+  }
+  return std::min(added_operations.size(), max_stored_outcome_bytes);
+}
+
 }  // namespace
 
 void append_operation(std::string& encoded_operations, const Operation& operation) {
@@ -83,7 +97,6 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
   constexpr ErrorCode invalid = ErrorCode::InvalidArgument;
   operations.clear();
   std::size_t skip_end = 0;
-  std::size_t vote_bytes = 0;  // I2: the results of other shards, which the client has added.
   for (Decoder decoder(encoded_operations); !decoder.is_at_end();) {
     const std::size_t index = operations.size();
     if (index == max_operation_count) {
@@ -100,9 +113,6 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
     if (operation.kind == OperationKind::ScanKeys && (index > 0 || !decoder.is_at_end())) {
       return make_error(invalid, "operation {}: a key scan must be the only operation", index);
     }
-    if (operation.kind == OperationKind::StoreOutcome) [[unlikely]] {
-      vote_bytes = std::min(operation.value.size(), max_stored_outcome_bytes);
-    }
     skip_end = std::max(skip_end, index + 1 + operation.skip_count);
   }
   if (operations.empty()) {
@@ -111,7 +121,8 @@ Status decode_operations(std::string_view encoded_operations, std::vector<Operat
   if (skip_end > operations.size()) {
     return make_error(invalid, "a skip_count reaches past operation_count={}", operations.size());
   }
-  if (encoded_operations.size() > max_request_bytes + vote_bytes) {
+  if (encoded_operations.size() > max_request_bytes &&
+      encoded_operations.size() > max_request_bytes + count_added_bytes(operations)) {
     return make_error(invalid, "request has {} bytes; the limit is {}", encoded_operations.size(),
                       max_request_bytes);
   }

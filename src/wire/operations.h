@@ -38,6 +38,10 @@ bool has_mutation(Operations operations);
 inline bool is_addition(const Operation& operation) {
   return operation.kind == OperationKind::AddToField;
 }
+// T8: a client adds this to the parts of a confirmation. Its result depends on no cell.
+inline bool is_false_condition(const Operation& operation) {
+  return operation.kind == OperationKind::RequireSizeAtMost && operation.integer < 0;
+}
 bool has_addition(Operations operations);
 // K3 to K5: true if they can lease or lock all records with a key prefix.
 bool names_key_prefix(Operations operations);

@@ -40,11 +40,12 @@ inline std::string make_shared_outcome(const ClientRequest& request, const Evalu
          encode_to_string(evaluation.outcome, evaluation.result);
 }
 
-// I5: replaces a success whose result is too large to be shared by a conflict.
+// I5: replaces a success whose result is too large to be shared by a conflict. So it does
+// one that the prepare of a key cannot store, since a failure on another shard takes precedence.
 inline void limit_shared_result(const ClientRequest& request, Evaluation& evaluation) {
-  if (!request.part_outcomes.empty() && evaluation.outcome == ErrorCode::Ok &&
-      request.part_outcomes.size() + evaluation.result.size() > max_shared_outcome_bytes)
-      [[unlikely]] {
+  if ((!request.part_outcomes.empty() && evaluation.outcome == ErrorCode::Ok &&
+       request.part_outcomes.size() + evaluation.result.size() > max_shared_outcome_bytes) ||
+      (request.collects_outcomes && evaluation.exceeds_outcome_limit)) [[unlikely]] {
     COVER_BRANCH("I5_result_too_large");
     evaluation = {.outcome = ErrorCode::Conflict,
                   .result = get_omitted_result(),
