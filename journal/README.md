@@ -163,6 +163,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 
 - [ci-duration](testing/ci-duration.md): Precompiled headers, and hints for the mutation check
 - [simulator-findings](testing/simulator-findings.md): The simulator and what it found
+- [replay-oracle](testing/replay-oracle.md): Comparing each fast reply with its replay
 - [mutation-lists](testing/mutation-lists.md): Keeping mutations out of the rules
 - [history-checker](testing/history-checker.md): Checking histories against the promises
 - [independent-check](testing/independent-check.md): Model-labelled checks of the promises under faults

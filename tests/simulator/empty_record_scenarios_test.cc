@@ -32,6 +32,7 @@ TEST_F(EmptyRecordScenario, TransactionDeletesDeadlineWithLastField) {
   write_offer(1s);
   ASSERT_TRUE(execute_request(open_session(), make_sale()).is_ok());
   run_for(2s);
+  EXPECT_EQ(read_value("owner"), "absent");  // A read would append the expiry.
   EXPECT_EQ(wait_for_leader().get_counters().expired_records, 0);
 }
 

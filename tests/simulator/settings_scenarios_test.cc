@@ -96,6 +96,7 @@ TEST_F(SettingsScenario, DoesNotReplayPlainWriteThatOnlyOutdatedWitnessAccepted)
   wait_until("the shard has logged the change", [&] {
     return leader.get_state(first_shard).get_committed().get_settings_version() > version;
   });
+  filter_requests(FilterAction::Drop, RequestKind::StrongWrite);
   submit_plain_write(session, version);
   wait_for_witness_records({&witness}, 1);
   session.client->crash_process(Failure::ProcessCrash);

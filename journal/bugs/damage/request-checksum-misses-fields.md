@@ -12,7 +12,7 @@
 
 On real nodes, a changed digit in the leader's input became the balance of all replicas in 4 of 4 kinds of strong request, and in none afterwards.
 
-**Limits.** A causal write has no checksum, so a change in its leader still reaches all replicas. A copy that no longer decodes stops the candidate's process, and one with both a changed id and a changed checksum does not count.
+**Limits,** since fixed ([causal writes](causal-write-without-checksum.md), [copies](unidentified-witness-copy.md)). A causal write has no checksum, so a change in its leader still reaches all replicas. A copy that no longer decodes stops the candidate's process, and one with both a changed id and a changed checksum does not count.
 
 **Cost.** Up to 13 bytes for an unstamped strong write too. The leader computes the checksum of a stamped one twice. That was not measured.
 
