@@ -72,18 +72,9 @@ void RecordExporter::finish_record() {
   while (!record_.collections.empty()) {
     finish_first_collection();
   }
-  if (!record_.deadline || (!record_.has_field && record_.deadline == removal_deadline)) {
-    return;
-  }
-  // A deadline outlives the last field, but only a record with a field accepts one.
-  if (!record_.has_field) {
-    emit_operation({OperationKind::DeleteRecord, record_.key});
-    emit_operation({OperationKind::Set, record_.key});
-  }
-  emit_operation(
-      {.kind = OperationKind::ExpireAt, .key = record_.key, .integer = *record_.deadline});
-  if (!record_.has_field) {
-    emit_operation({OperationKind::DeleteField, record_.key});
+  if (record_.deadline && record_.has_field) {  // X10.
+    emit_operation(
+        {.kind = OperationKind::ExpireAt, .key = record_.key, .integer = *record_.deadline});
   }
 }
 

@@ -89,7 +89,8 @@ std::vector<Operation> make_outcome_operations(std::vector<Operation> record,
   return operations;
 }
 
-// True if no read at time_ms would have found a field of record. See RecordExporter::finish_record.
+// True if no read at time_ms would have found a field of record. Up to release 0.4.0, a backup
+// has the deadline of an empty record between the creation and the deletion of a field.
 bool is_absent_at(const std::vector<Operation>& record, std::int64_t time_ms) {
   return (record.back().kind == ExpireAt && record.back().integer <= time_ms) ||
          (record.size() == 4 && record[1].kind == Set && record[2].kind == ExpireAt &&

@@ -312,17 +312,18 @@ def test_rollback_finds_no_difference_in_a_list_without_a_further_number(target,
                                               "--dry-run")
 
 
-def test_backup_keeps_the_deadline_of_a_record_without_fields(target, tmp_path):
+def test_backup_has_no_deadline_of_a_record_without_fields(target, tmp_path):
     execute_request(target, Request().set_field("cart", "sword", 1).set_expiry("cart", 3600))
     execute_request(target, Request().delete_field("cart", "sword"))
     saved_record = read_records(target, ["cart"])
-    assert saved_record[1].value
+    assert saved_record[1].value is None
     get_output(target, "backup", tmp_path / "backup")
     assert export_lines(target) == export_lines(target, "--backup", tmp_path / "backup") == []
     for option in ("--overwrite", "--key=cart"):
-        execute_request(target, Request().delete_record("cart"))
         get_output(target, "restore", option, tmp_path / "backup")
         assert read_records(target, ["cart"]) == saved_record
+        execute_request(target, Request().set_field("cart", "axe", 1))
+        assert read_records(target, ["cart"])[1].value is None
 
 
 def test_overwrite_keeps_a_record_of_which_the_backup_has_only_a_deadline(target, tmp_path):
@@ -426,19 +427,6 @@ def test_rollback_prints_a_difference_of_gaps_between_sequence_numbers(target, t
     assert b"of which 0 differ" in get_output(target, *dry_run)
     import_list([1, 7])
     assert b"sequence number at index 1: 7 -> 5" in get_output(target, *dry_run)
-
-
-@pytest.mark.parametrize("command", [["delete-prefix", "login:"],
-                                     ["restore", "BACKUP", "--prefix=login:"],
-                                     ["restore", "BACKUP", "--key=login:1"]])
-def test_deletion_removes_the_deadline_of_a_record_without_fields(target, tmp_path, command):
-    get_output(target, "backup", tmp_path / "backup")
-    execute_request(target, Request().set_field("login:1", "server", "a")
-                    .set_expiry("login:1", 3600).delete_field("login:1", "server"))
-    assert get_output(target, "scan") == b""
-    assert execute_request(target, Request().get_expiry("login:1"))[0].value is not None
-    get_output(target, *(tmp_path / "backup" if word == "BACKUP" else word for word in command))
-    assert execute_request(target, Request().get_expiry("login:1"))[0].value is None
 
 
 def test_import_replaces_a_record_beyond_the_limit_of_deletions(target):

@@ -5,7 +5,7 @@
 **Symptom.** After the deletion of a record's last field, `require_no_record` passed, and the old deadline deleted the new record.
 
 **Fix (X10).** After a request's last operation, the evaluator deletes the deadline of each record that has lost a field and has no other. All deletions of a field share one function, and transactions, restores and imports use the same evaluator.
-A stored deadline of an empty record is hidden from reads, and deleted by the record's next mutation, also by the prepare of an addition. Followers apply effects, so this needs no cluster version; a leader of 0.4.0 still has the bug.
+A stored deadline of an empty record is hidden from reads, and deleted by the record's next mutation, also by the prepare of an addition. Backups omit it. Followers apply effects, so this needs no cluster version; a leader of 0.4.0 still has the bug.
 
 [An earlier entry](../gateway/hidden-deadline.md) feared the order of a replay. But no write to a record with a deadline is fast or replayed (X5), and one that sets the deadline itself conflicts with all others.
 
@@ -14,4 +14,4 @@ A replayed prepare does not get this wider lock, which would exclude a complete 
 
 **Cost.** On a record with a deadline, a write that deletes a field or names an absent one searches for the first field, as `set_expiry` does. A read of a deadline waits for the locks of the record's writers. Neither was measured.
 
-**Tests.** `EmptyRecordTest.*` and `EmptyRecordScenario.*`.
+**Tests.** `EmptyRecordTest.*` and `EmptyRecordScenario.*`. Two tests of backups required the old deadline: one now requires its absence, and the other is gone, since no request creates its state.
