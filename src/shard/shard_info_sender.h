@@ -31,7 +31,7 @@ class ShardInfoSender {
   [[nodiscard]] StrongOnlyFields get_strong_only_fields() const {
     return {map_.settings.version, config_.strong_only_fields};
   }
-  // R12: the version of the settings that each shard must log, or 0 if they protect no field.
+  // R13: the version of the settings that each shard must log, or 0 if they protect no field.
   [[nodiscard]] std::uint64_t get_enforced_settings_version() const {
     return map_.cluster_version >= 5 && !config_.strong_only_fields.empty() ? map_.settings.version
                                                                             : 0;

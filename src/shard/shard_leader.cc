@@ -52,7 +52,7 @@ void ShardLeader::log_own_boot_id() {
   }
 }
 
-// R12. A deferred request may have completed under the earlier settings, so it must run first (D7).
+// R13. A deferred request may have completed under the earlier settings, so it must run first (D7).
 void ShardLeader::log_settings_version() {
   if (const std::uint64_t version = environment_.info_sender.get_enforced_settings_version();
       version > get_latest().get_settings_version() && get_unreplayed_count() == 0) [[unlikely]] {

@@ -78,7 +78,7 @@ class ShardLeader {
 
   [[nodiscard]] const ExpiryScanner& get_expiry_scanner() const { return expiry_scanner_; }
   [[nodiscard]] const ControlState& get_latest() const { return executor_.get_latest(); }
-  // R12: a failover could replay a write that this node's settings refuse.
+  // R13: a failover could replay a write that this node's settings refuse.
   [[nodiscard]] bool has_unlogged_settings(const ControlState& committed) const {
     return environment_.info_sender.get_enforced_settings_version() >
            committed.get_settings_version();

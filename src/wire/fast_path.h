@@ -59,7 +59,7 @@ struct FastPathInput {
   LogIndex commit_index = 0;
   LogIndex dependency_index = 0;
   LogIndex prefix_release_index = 0;  // K4: see Executor::get_prefix_release_index.
-  bool is_outdated = false;  // R12: the log has later settings than the request and the leader.
+  bool is_outdated = false;  // R13: the log has later settings than the request and the leader.
   // The remaining fields are those of its Evaluation.
   LogIndex last_write_index = 0;
   ErrorCode outcome = ErrorCode::Ok;

@@ -34,7 +34,7 @@ TEST_F(SettingsScenario, LeaderThatMissedChangeLearnsItFromItsVoters) {
   SimulatedNode& leader = wait_for_leader();
   SimulatedNode& absent_node = *get_followers().front();
   absent_node.stop_process(Failure::ProcessCrash);
-  // A voter that had the entry of the change (R12) would not vote for the absent node.
+  // A voter that had the entry of the change (R13) would not vote for the absent node.
   const FilterId appends = drop_appends();
   change_setting("strong_only_fields=['coins']");
   run_for(1s);
@@ -78,7 +78,7 @@ TEST_F(SettingsScenario, WriteThatWaitsDuringChangeMeetsNewStrongOnlyFields) {
   EXPECT_EQ(read_value("coins"), "absent");
 }
 
-// R12. One copy is the replay threshold of three replicas.
+// R13. One copy is the replay threshold of three replicas.
 TEST_F(SettingsScenario, DoesNotReplayPlainWriteThatOnlyOutdatedWitnessAccepted) {
   options_.replica_count = 3;
   start_cluster();

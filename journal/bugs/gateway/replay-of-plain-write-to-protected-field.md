@@ -6,12 +6,12 @@
 
 **Cause.** Only a node that received a request tested `settings_version_bound`, and a minority of witnesses suffices for a replay.
 
-**Fix (R12).** While any field is protected, a leader logs the version of its settings. Witness records keep the bound, and a replay skips one that the log has reached. A write that completed earlier precedes that entry, so no log has the entry without it.
+**Fix (R13).** While any field is protected, a leader logs the version of its settings. Witness records keep the bound, and a replay skips one that the log has reached. A write that completed earlier precedes that entry, so no log has the entry without it.
 A new leader logs it after its replay, and not beside deferred requests. `config set` waits for the entry's commit in each shard of which a member has not answered.
 
 **Rejected.**
 
-- Testing the new leader's own settings loses a write that completed before the change. The mutation `R12_replay_by_own_settings` shows that.
+- Testing the new leader's own settings loses a write that completed before the change. The mutation `R13_replay_by_own_settings` shows that.
 - No witnesses for plain writes would add a round trip to each.
 - A fence after `config set` is not enough: a gateway can learn a later commit index from a read, without the settings.
 

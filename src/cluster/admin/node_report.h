@@ -50,7 +50,7 @@ struct ReplicaReport {
   std::uint64_t waiting_request_count = 0;
   std::string hash_mismatch;  // D4: the versions among which the last scrub could not choose.
   std::uint64_t unreplayed_count = 0;  // D7
-  // R12: the committed log lacks the version of this leader's settings.
+  // R13: the committed log lacks the version of this leader's settings.
   bool has_unlogged_settings = false;
   std::uint64_t request_rate = 0;  // Per second.
   std::uint64_t stored_bytes = 0;

@@ -421,7 +421,7 @@ ReplayAction choose_replay_action(const ClientRequest& request, Operations opera
     // A write that ran before the fence precedes it in this log, so this one never ran (R10).
     COVER_BRANCH("F2_record_fenced");
   } else if (request.is_outdated(latest.get_settings_version())) {
-    COVER_BRANCH("F2_record_outdated");  // Likewise (R12).
+    COVER_BRANCH("F2_record_outdated");  // Likewise (R13).
   } else if (latest.get_split().has_moved_key(operations)) {
     COVER_BRANCH("F2_record_moved");  // The same holds for a split (SP4).
   } else if (latest.get_role().role != ShardRole::Primary) {

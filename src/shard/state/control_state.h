@@ -138,7 +138,7 @@ class ControlState {
   [[nodiscard]] Epoch get_entry_epoch() const { return entry_epoch_; }
   // R10: of the last fence entry, or 0.
   [[nodiscard]] LogIndex get_fence_index() const { return fence_index_; }
-  // R12: of the last SettingsVersion entry, or 0.
+  // R13: of the last SettingsVersion entry, or 0.
   [[nodiscard]] std::uint64_t get_settings_version() const { return settings_version_; }
   // Whether it applies to a given replica is for CellIntegrity::get_hash_mismatch to say (D4).
   [[nodiscard]] const HashMismatch& get_hash_mismatch() const { return hash_mismatch_; }

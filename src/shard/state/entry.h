@@ -34,7 +34,7 @@ enum class EntryKind : std::uint8_t {
   View = view_entry_kind,  // View.
   Marker = 10,             // An operator's label. Replicas can freeze their state at this entry.
   FeatureLevel = 11,       // Only releases before 0.4.0 append it. It changes no record.
-  SettingsVersion = 19,    // That of the stored settings (R12). Needs cluster version 5.
+  SettingsVersion = 19,    // That of the stored settings (R13). Needs cluster version 5.
   Fence = 20,              // Empty (R11).
   TermLeader = 22,         // TermLeader.
   HashMismatch = 24,       // HashMismatch, which replaces the previous one (D4).
