@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "data/deadlines.h"
 #include "data/element_cells.h"
+#include "data/empty_records.h"
 
 namespace tandemkv {
 namespace {

@@ -31,16 +31,6 @@ bool has_deadline_until(const PendingVersions& versions, std::span<Record* const
 std::optional<std::int64_t> read_deadline(OperationContext& context);
 std::optional<std::int64_t> read_time_to_live(OperationContext& context);
 
-// X10: a record without a field has no deadline. A function that returns false has interrupted the
-// slice.
-// Call before each operation on a record with a deadline cell. Release 0.4.0 has stored deadlines
-// of empty records, which this deletes for a mutation, and hides from a read.
-bool handle_stale_deadline(OperationContext& context);
-// Every deletion of the operation's field must use this.
-void delete_field_cell(OperationContext& context);
-// Call after the last operation.
-bool delete_deadlines_of_empty_records(OperationContext& context);
-
 // 0 deletes the deadline.
 void write_deadline(OperationContext& context, std::int64_t deadline_ms);
 void write_time_to_live(OperationContext& context);

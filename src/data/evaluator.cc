@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "data/deadlines.h"
+#include "data/empty_records.h"
 #include "data/fields.h"
 #include "data/item_ranges.h"
 #include "data/lists.h"

@@ -1,7 +1,7 @@
 #include "data/fields.h"
 
 #include "data/collection.h"
-#include "data/deadlines.h"
+#include "data/empty_records.h"
 #include "data/lists.h"
 #include "data/numbered_lists.h"
 #include "store/store_keys.h"
