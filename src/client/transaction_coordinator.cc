@@ -37,6 +37,8 @@ void TransactionCoordinator::start_transaction(const TransactionAttempt& attempt
     await_leaders(transaction);
     return;
   }
+  CHECK_INVARIANT(!attempt.dependency.is_set(), "the dependency on shard={} needs a barrier",
+                  attempt.dependency_shard);
   COVER_BRANCH("I4_invalid_request_reads_keys");
   transaction->reply.status = transaction->refusal = attempt.plan.refusal;
   read_keys(transaction);

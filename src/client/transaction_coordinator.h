@@ -36,7 +36,7 @@ class TransactionCoordinator {
   // T1: true if an attempt that starts now needs no barrier for a dependency on shard.
   [[nodiscard]] bool can_carry_dependency(const RequestPlan& plan, const AttemptHistory& history,
                                           ShardId shard) const {
-    return plan.uses_shard(shard) && planner_.is_parallel(plan, history);
+    return plan.refusal.is_ok() && plan.uses_shard(shard) && planner_.is_parallel(plan, history);
   }
   // Merges the results of all parts into attempt.reply. callback gets the status and position of
   // the write that ends the attempt, or the failure of the part with the dependency, or else no

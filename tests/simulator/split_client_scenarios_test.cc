@@ -388,6 +388,15 @@ TEST_F(SplitClientScenario, RepeatGetsItsOutcomeAfterSplitOfSkippedOperation) {
   const Reply repeat = execute_request(session, make_reward("applied"));
   EXPECT_TRUE(repeat.is_repeat);
   EXPECT_EQ(repeat.results, first_reply.results);
+  // R4: the repeat confirms the session's causal writes, like any other strong request.
+  const FilterId filter = drop_appends(child_shard);
+  ASSERT_TRUE(execute_request(session, make_addition(upper_key_, Consistency::Causal)).is_ok());
+  const PendingReply later_repeat =
+      submit_request(session, make_reward("applied").set_timeout(10s));
+  run_for(20ms);
+  EXPECT_FALSE(later_repeat->has_value());
+  get_network().remove_filter(filter);
+  EXPECT_TRUE(wait_for_reply(later_repeat).is_repeat);
   EXPECT_EQ(execute_request(session, make_reward("unused")).status.code,
             ErrorCode::InvalidArgument);
   // Without the key's record, the client cannot tell that the request was not applied.
