@@ -28,24 +28,41 @@ Task<std::optional<std::string>> find_source(ProcedureContext& context, std::str
   co_return reply.results[0].value;
 }
 
+Task<std::string> require_source(ProcedureContext& context, const std::string& sha1) {
+  std::optional<std::string> source = co_await find_source(context, sha1);
+  if (!source) {
+    throw CommandError{"NOSCRIPT No matching script. Please use EVAL.", /*is_final=*/false};
+  }
+  co_return std::move(*source);
+}
+
+template <bool has_source>
+Task<Words> make_script_message(ProcedureContext& context, const Words& arguments,
+                                const std::string& sha1, bool is_resp3) {
+  Words message = arguments;
+  if (has_source) {
+    message[0] = std::move(message[1]);
+  } else {
+    message[0] = co_await require_source(context, sha1);
+  }
+  message[1] = is_resp3 ? "3" : "2";
+  co_return message;
+}
+
 template <bool has_source, bool is_read_only>
 Task<> run_eval(Transaction& transaction, const Words& arguments, RespWriter& writer,
                 const std::string& sha1, int database) {
   const Environment& environment = transaction.context.environment;
-  Words message = arguments;
   if (has_source) {
     environment.script_cache.add_source(sha1, arguments[1]);
-    message[0] = std::move(message[1]);
-  } else {
-    std::optional<std::string> source = co_await find_source(transaction.context, sha1);
-    if (!source) {
-      throw CommandError{"NOSCRIPT No matching script. Please use EVAL.", /*is_final=*/false};
-    }
-    message[0] = std::move(*source);
+  } else if (environment.script_cache.find_source(sha1) == nullptr) {
+    co_await require_source(transaction.context, sha1);  // It fills the cache without a worker.
   }
-  message[1] = writer.is_resp3() ? "3" : "2";
-  const std::string reply = co_await environment.script_pool.run_script(
-      transaction, std::move(message), is_read_only, database);
+  const std::function<Task<Words>()> make_message = [&] {
+    return make_script_message<has_source>(transaction.context, arguments, sha1, writer.is_resp3());
+  };
+  const std::string reply = co_await environment.script_pool.run_script(transaction, make_message,
+                                                                        is_read_only, database);
   // A client cannot tell a returned error from a raised one, so neither has an effect.
   if (reply.starts_with('-')) {
     throw CommandError{parse_resp_value(reply).text};
@@ -82,8 +99,11 @@ Task<> load_script(Transaction& transaction, const Words& arguments, RespWriter&
   ProcedureContext& context = transaction.context;
   const std::string& source = arguments[2];
   const std::string sha1 = compute_sha1(source);
-  Words message{source};
-  co_await context.environment.script_pool.run_script(transaction, std::move(message), true);
+  const std::function<Task<Words>()> make_message = [&]() -> Task<Words> {
+    Words message{source};
+    co_return message;
+  };
+  co_await context.environment.script_pool.run_script(transaction, make_message, true);
   if (!context.state.is_read_only) {
     Request request;
     request.set_field(get_script_record(), sha1, source);

@@ -150,12 +150,14 @@ ScriptPool::ScriptPool(EventLoop& loop, std::size_t memory_bytes)
 
 ScriptPool::~ScriptPool() = default;
 
-Task<std::string> ScriptPool::run_script(Transaction& transaction, Words message, bool is_read_only,
-                                         int database) {
+Task<std::string> ScriptPool::run_script(Transaction& transaction,
+                                         const std::function<Task<Words>()>& make_message,
+                                         bool is_read_only, int database) {
   ProcedureContext& context = transaction.context;
   WaitQueue::Waiter waiter(context, WaitQueue::ResourceKind::ScriptWorker, Words(1),
                            {.capacity = max_worker_count});
   co_await waiter.require_turn(context.deadline);
+  Words message = co_await make_message();
   // An exception destroys the worker, and so kills its process.
   std::unique_ptr<Worker> worker;
   std::erase_if(idle_workers_, [](const auto& idle_worker) { return idle_worker->has_exited(); });

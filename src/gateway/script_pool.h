@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -21,8 +22,10 @@ class ScriptPool {
   ScriptPool(EventLoop& loop, std::size_t memory_bytes);
   ~ScriptPool();
 
-  // Sends message to a worker, runs its commands in transaction, and returns the encoded reply.
-  Task<std::string> run_script(Transaction& transaction, Words message, bool is_read_only,
+  // Sends a message to a worker, runs its commands in transaction, and returns the encoded reply.
+  // The message has no reservation, so make_message is called only once a worker is free.
+  Task<std::string> run_script(Transaction& transaction,
+                               const std::function<Task<Words>()>& make_message, bool is_read_only,
                                int database = 0);
 
  private:

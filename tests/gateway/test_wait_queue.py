@@ -1,6 +1,7 @@
 """The order, the deadlines and the cost of the commands that wait in a gateway."""
 
 import contextlib
+import pathlib
 import select
 import signal
 import socket
@@ -271,3 +272,22 @@ def test_waiting_script_never_runs_after_its_deadline(cluster, connection, key):
         assert late.read_reply().startswith("TRYAGAIN overloaded")
         assert all(select.select([holder.socket], [], [], 30)[0] for holder in holders)
         assert connection.run_command(f"EXISTS {key}") == 0
+
+
+def test_scripts_that_wait_for_a_worker_hold_no_copy_of_their_source(make_cluster, key):
+    def get_resident_bytes():
+        return int(pathlib.Path(f"/proc/{gateway.process.pid}/statm").read_text().split()[1]) << 12
+
+    cluster = make_cluster("--nodes", "1", "--shards", "1")
+    script = f"--{'x' * 2**20}\nreturn 1"
+    with (start_gateway(cluster, "--timeout-ms", "60000") as gateway,
+          RespConnection(gateway.port) as connection, contextlib.ExitStack() as stack):
+        sha1 = connection.run_command(["SCRIPT", "LOAD", script])
+        cluster.signal_nodes(signal.SIGSTOP)
+        stack.callback(cluster.signal_nodes, signal.SIGCONT)
+        for _ in range(16):  # They take all workers.
+            queue_command(gateway, stack, ["EVAL", "return redis.call('GET', ARGV[1])", 0, key])
+        start_bytes = get_resident_bytes()
+        for _ in range(200):
+            queue_command(gateway, stack, ["EVALSHA", sha1, 0])
+        assert get_resident_bytes() - start_bytes < 100 * 2**20
