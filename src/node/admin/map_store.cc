@@ -2,15 +2,13 @@
 
 #include <utility>
 
+#include "cluster/map_record.h"
 #include "common/check.h"
 #include "wire/codec.h"
 
 namespace tandemkv {
 namespace {
 
-// The suffix is the version of the encoding.
-constexpr std::string_view map_key = "cluster_map/1";
-constexpr std::string_view command_count_field = "command_count";
 // J1. It is read at any map version, since the previous release stores and passes on maps without
 // it. That release never writes this field, so it cannot lower it.
 constexpr std::string_view cluster_version_field = "cluster_version";
@@ -36,37 +34,11 @@ std::vector<NodeId> list_additional_nodes(const ClusterMap& map, const ClusterMa
   return nodes;
 }
 
-// Each part has a field with the map version that last changed it.
-struct MapPart {
-  std::string_view contents_field;
-  std::string_view version_field;
-};
-constexpr MapPart layout_part{"layout", "version"};  // All but the other parts.
-constexpr MapPart nodes_part{"nodes", "nodes_version"};
-// The previous release ignores other fields, but cannot decode a longer layout.
-constexpr MapPart full_nodes_part{"full_nodes", "version"};
-constexpr MapPart unconverted_shards_part{"unconverted_shards", "version"};
-constexpr MapPart upgraded_nodes_part{"upgraded_nodes", "version"};
-
-// The contents of layout_part. Each node keeps founding_disks from the map with which it joined.
-struct MapLayout {
-  ClusterMap& map;
-
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.map.version, self.map.placement, self.map.evacuations, self.map.moves);
-    visit.visit_added(self.map.cluster_id, self.map.legacy_nodes, self.map.settings);
-    visit.visit_added_if(!self.map.move_versions.empty() || self.map.has_splits(),
-                         self.map.move_versions);
-    visit.visit_added_if(self.map.has_splits(), self.map.split_hashes, self.map.split);
-  }
-};
-
 }  // namespace
 
 void MapStore::refresh_map(Consistency consistency, Callback callback) {
   Request request(consistency);
-  for (const MapPart& part :
-       {layout_part, nodes_part, full_nodes_part, unconverted_shards_part, upgraded_nodes_part}) {
+  for (const MapPart& part : map_parts) {
     request.add_operation(
         {.kind = OperationKind::RequireAtLeast,
          .key = map_key,
@@ -81,23 +53,15 @@ void MapStore::refresh_map(Consistency consistency, Callback callback) {
         reply.is_ok() ? reply.results.back().get_integer().value_or(0) : 0);
     node_.get_identity().raise_cluster_version(cluster_version);
     if (reply.is_ok() && reply.results[1].value) {
-      const std::optional<std::string>& nodes = reply.results[3].value;
-      const std::optional<std::string>& full_nodes = reply.results[5].value;
       // These two of an earlier cluster version must not undo upgrade_stored_map.
       const bool is_upgraded = cluster_version >= min_cluster_version;
       const auto shards = is_upgraded ? reply.results[7].value : std::nullopt;
       const auto upgraded_nodes = is_upgraded ? reply.results[9].value : std::nullopt;
+      const MapPartContents contents{reply.results[1].value, reply.results[3].value,
+                                     reply.results[5].value, shards, upgraded_nodes};
       ClusterMap map = node_.get_cluster_map();
-      map.split = {};  // The layout omits it after a cancellation of the first split.
-      MapLayout layout{map};
-      // An operator's credentials permit any write to the record, and every node reads it.
-      if (!decode_fields(*reply.results[1].value, layout) ||
-          (nodes && !decode_fields(*nodes, map.nodes)) ||
-          (full_nodes && !decode_fields(*full_nodes, map.full_nodes)) ||
-          (shards && !decode_fields(*shards, map.unconverted_shards)) ||
-          (upgraded_nodes &&
-           !decode_fields(*upgraded_nodes, map.upgraded_nodes, map.unused_shards)) ||
-          !map.has_shards_of(node_.get_shard_table())) {
+      // A node of release 0.4.0 accepts any write to the record, and every node reads it.
+      if (!decode_map_parts(contents, node_.get_shard_table(), map)) {
         callback(make_error(
             ErrorCode::IoError,
             "record {} of the metadata shard is no valid cluster map, so version={} stays in use",

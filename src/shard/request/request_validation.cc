@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cluster/map_record.h"
 #include "common/check.h"
 #include "common/config_keys.h"
 #include "common/keys.h"
@@ -62,7 +63,10 @@ Status validate_operations(const ClientRequest& request, const ClusterConfig& co
   if ((is_read || request.is_read_only) && has_mutation(operations)) {
     return make_error(invalid, "a read request holds a mutation");
   }
-  return request.kind == RequestKind::CausalWrite && request.shard != config.get_metadata_shard()
+  if (request.shard == config.get_metadata_shard()) [[unlikely]] {
+    return validate_map_write(operations, shards);
+  }
+  return request.kind == RequestKind::CausalWrite
              ? check_strong_only_fields(operations, config.strong_only_fields)
              : Status{};
 }
