@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "backup/tool_requests.h"
+#include "common/checksum.h"
 #include "common/config.h"
 #include "common/keys.h"
 #include "runtime/random_seed.h"
@@ -53,15 +54,18 @@ std::vector<Request> split_request(const Request& request) {
 }
 
 // Returns the operations that load the record of an idempotency key. They keep a later deadline,
-// with its outcome: the key has been used again since it was saved.
+// with its outcome: the key has been used again since it was saved. The result has views of origin.
 std::vector<Operation> make_outcome_operations(std::vector<Operation> record,
-                                               std::int64_t cut_time_ms) {
+                                               std::int64_t cut_time_ms, std::string& origin) {
+  // A key whose deadline counts from a restore has the checksum of its loaded outcome here. It
+  // outlasts an invalidation, and tells that later deadline from the one of a later use.
+  constexpr std::string_view origin_field = "restored";
   const std::string_view key = record[0].key;
+  const auto outcome = std::ranges::find_if(record, [](const Operation& operation) {
+    return operation.kind == Set && operation.field == outcome_field;
+  });
   // No request writes such a record, so it replaces no key that is in use.
-  if (record.back().kind != ExpireAt ||
-      std::ranges::none_of(record, [](const Operation& operation) {
-        return operation.kind == Set && operation.field == outcome_field;
-      })) {
+  if (record.back().kind != ExpireAt || outcome == record.end()) {
     const Operation condition{.kind = RequireAbsent,
                               .key = key,
                               .field = outcome_field,
@@ -69,6 +73,7 @@ std::vector<Operation> make_outcome_operations(std::vector<Operation> record,
     record.insert(record.begin(), condition);
     return record;
   }
+  origin = fmt::format("{:016x}", compute_checksum(outcome->value));
   std::int64_t deadline_ms = record.back().integer;
   // X8. The cut time is unconfirmed, so it only tells the same use of the key from a later one.
   // The record is loaded with its unassigned deadline.
@@ -79,8 +84,13 @@ std::vector<Operation> make_outcome_operations(std::vector<Operation> record,
         max_assignment_delay_ms, estimate.kind == ExpireAt
                                      ? estimate.integer
                                      : make_assigned_deadline(cut_time_ms, *time_to_live_ms));
+    record.insert(outcome + 1, {Set, key, origin_field, origin});
   }
   std::vector<Operation> operations = make_claim_operations(key, replaced_marker, deadline_ms);
+  operations.insert(
+      operations.begin(),
+      {{.kind = RequireEqual, .key = key, .field = origin_field, .value = origin, .skip_count = 1},
+       {DeleteRecord, key}});
   operations.push_back({.kind = RequireExpiryAtMost,
                         .key = key,
                         .integer = deadline_ms,
@@ -186,8 +196,9 @@ void RecordLoader::finish_record(bool has_more_operations) {
     batch.request.set_field(record_key_, loader_field_, "");
     ++batch.operation_count;
   } else if (is_idempotency_record(record_key_)) {
+    std::string origin;
     append_operations(
-        make_outcome_operations(batch.request.get_operations(), cut_time_ms_.value_or(0)));
+        make_outcome_operations(batch.request.get_operations(), cut_time_ms_.value_or(0), origin));
     return;
   } else if (cut_time_ms_) {
     if (std::vector<Operation> operations = batch.request.get_operations();

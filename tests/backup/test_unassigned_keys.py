@@ -54,6 +54,16 @@ def test_time_to_live_counts_from_the_restore(backup_path):
         assert execute_payment(cluster).is_repeat
 
 
+def test_repeated_restore_keeps_the_outcome(backup_path):
+    with run_cluster("--nodes=1", "--shards=3") as cluster:
+        time.sleep(1.5)  # The deadline then exceeds any that the source could have assigned.
+        get_output(cluster, "restore", backup_path)
+        wait_for_deadline(cluster)
+        source_name = get_output(cluster, "verify-backup", backup_path).decode().split('"')[1]
+        get_output(cluster, "restore", backup_path, "--overwrite", "--source-cluster", source_name)
+        assert execute_payment(cluster).is_repeat
+
+
 def test_export_has_the_time_to_live_and_import_assigns_it(backup_path):
     with run_cluster("--nodes=1", "--shards=2") as cluster:
         record = export_key(cluster, "--backup", backup_path)
