@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "archive/standby/role_client.h"
+#include "backup/stale_bounds.h"
 #include "cli/admin_support.h"
+#include "cli/transfer_support.h"
 #include "cluster/admin/cluster_status.h"
 #include "common/check.h"
 
@@ -42,18 +44,35 @@ Result<ClusterStatus> require_settled_cluster(AdminClient& admin) {
   return status;
 }
 
-// CB12: a fenced shard expires no record, so clear_shards would never end.
-Status require_unfenced_shards(AdminClient& admin, const ShardTable& table) {
+// CB12: a fenced shard expires no record, so clear_shards would never end. Returns the shards that
+// are no standby.
+Result<std::vector<ShardId>> require_unfenced_shards(AdminClient& admin, const ShardTable& table) {
   RoleClient client(admin);
   Status status = client.fetch_shard_table().get_status();
+  std::vector<ShardId> primary_shards;
   for (const ShardId shard : table.list_data_shards()) {
     const Result<RoleState> state = status.is_ok() ? client.read_role(table, shard) : status;
     status =
         state.is_ok() && state->detail.role == ShardRole::Fenced
             ? make_error(ErrorCode::Unavailable, "shard {} is fenced, and expires no record", shard)
             : state.get_status();
+    if (status.is_ok() && state->detail.role == ShardRole::Primary) {
+      primary_shards.push_back(shard);
+    }
   }
-  return status;
+  return status.is_ok() ? Result(primary_shards) : status;
+}
+
+// A standby gets these changes from its primary.
+Status clean_collections(AdminClient& admin, const ConnectionOptions& connection,
+                         const ShardTable& table) {
+  const Result<std::vector<ShardId>> shards = require_unfenced_shards(admin, table);
+  if (!shards.is_ok() || shards->empty()) {
+    return shards.get_status();
+  }
+  Result<Client> client = open_tool_client(connection);
+  return client.is_ok() ? replace_stale_bounds(admin, *client, *shards, ProgressPrinter())
+                        : client.get_status();
 }
 
 class ClusterPurge {
@@ -71,6 +90,7 @@ class ClusterPurge {
       status = wait_for_nodes("prepare_purge", {{"indexes", indexes}}, "is_stored",
                               "to store the deletions");
     }
+    status = status.is_ok() ? wait_for_archivers() : status;
     status = status.is_ok() ? call_nodes("start_purge").get_status() : status;
     if (status.is_ok()) {
       status = wait_for_nodes("continue_purge", nlohmann::json::object(), "is_finished",
@@ -149,6 +169,71 @@ class ClusterPurge {
     }
   }
 
+  // Returns the number of entries up to the commit indexes of shards that no archiver has read.
+  Result<std::uint64_t> count_unarchived_entries(const std::vector<ShardStatus>& shards) {
+    const Result<Replies> replies =
+        call_nodes("prepare_purge", {{"indexes", nlohmann::json::array()}, {"time_ms", 0}});
+    if (!replies.is_ok()) {
+      return replies.get_status();
+    }
+    std::map<ShardId, LogIndex> next_indexes;
+    for (const nlohmann::json& reply : *replies) {
+      if (!reply.contains("archiver_indexes")) {
+        return 0;  // A node of 0.4.0.
+      }
+      for (const auto& [shard, index] :
+           reply.at("archiver_indexes").get<std::map<ShardId, LogIndex>>()) {
+        next_indexes[shard] = std::max(next_indexes[shard], index);
+      }
+    }
+    std::uint64_t entry_count = 0;
+    for (const ShardStatus& shard : shards) {
+      entry_count +=
+          shard.commit_index + 1 - std::min(next_indexes[shard.shard], shard.commit_index + 1);
+    }
+    return entry_count;
+  }
+
+  // The purge deletes the history, which would leave a gap in the archive.
+  Status wait_for_archivers() {
+    using Clock = std::chrono::steady_clock;
+    constexpr std::chrono::seconds max_archiver_lag{2};
+    constexpr std::chrono::seconds archiver_timeout{20};
+    while (true) {
+      const Result<ClusterStatus> target = require_settled_cluster(admin_);
+      if (!target.is_ok()) {
+        return target.get_status();
+      }
+      ClusterConfig config;
+      apply_stored_settings(target->map.settings, config);
+      if (config.settings.cut_interval == Duration::zero()) {
+        return {};
+      }
+      const Clock::time_point start_time = Clock::now();
+      Clock::time_point progress_time = start_time;
+      for (std::uint64_t previous_count = UINT64_MAX;;) {
+        const Result<std::uint64_t> count = count_unarchived_entries(target->shards);
+        if (!count.is_ok() || (*count == 0 && Clock::now() < start_time + max_archiver_lag)) {
+          return count.get_status();
+        }
+        if (*count == 0) {
+          break;
+        }
+        progress_time =
+            std::exchange(previous_count, *count) > *count ? Clock::now() : progress_time;
+        if (Clock::now() > progress_time + archiver_timeout) {
+          return {ErrorCode::Unavailable,
+                  "no archiver reads the last entries, whose deletion would leave a gap in the "
+                  "archive; start `archive run` for every part, or without an archive run "
+                  "`tandemkv config set settings.cut_interval=0s`"};
+        }
+        if (Status status = pause_polling("Waiting for the archivers"); !status.is_ok()) {
+          return status;
+        }
+      }
+    }
+  }
+
   // Repeats command until the member `name` of every reply is true.
   Status wait_for_nodes(const std::string& command, const nlohmann::json& arguments,
                         const char* name, std::string_view description) {
@@ -176,14 +261,15 @@ class ClusterPurge {
   std::chrono::steady_clock::time_point check_time_ = std::chrono::steady_clock::now();
 };
 
-Status run_purge(AdminClient& admin, const ConnectionOptions& /*connection*/) {
+Status run_purge(AdminClient& admin, const ConnectionOptions& connection) {
   Result<ClusterStatus> cluster = require_settled_cluster(admin);
+  const Status cleaning_status =
+      cluster.is_ok() ? clean_collections(admin, connection, cluster->map.make_shard_table())
+                      : cluster.get_status();
+  // The commit indexes must follow those changes.
+  cluster = cleaning_status.is_ok() ? require_settled_cluster(admin) : cleaning_status;
   if (!cluster.is_ok()) {
     return cluster.get_status();
-  }
-  if (Status status = require_unfenced_shards(admin, cluster->map.make_shard_table());
-      !status.is_ok()) {
-    return status;
   }
   const std::size_t node_count = cluster->nodes.size();
   if (const Status status = ClusterPurge(admin, std::move(*cluster)).run_steps(); !status.is_ok()) {

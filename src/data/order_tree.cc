@@ -10,6 +10,7 @@ namespace {
 
 using Slot = OrderTree::Slot;
 
+constexpr int node_id_bytes = 6;
 constexpr char counts_part = 'c';
 constexpr char keys_part = 'k';
 // A change logs its whole leaf, and the counts of each node above it.
@@ -39,6 +40,43 @@ bool needs_split(bool is_leaf, std::span<const Slot> slots) {
 // Returns the shortest prefix of right that is greater than left.
 std::string_view shorten_separator(std::string_view left, std::string_view right) {
   return right.substr(0, std::ranges::mismatch(left, right).in2 - right.begin() + 1);
+}
+
+// The id precedes the field, so that the cache compares these names by their first 16 bytes.
+std::string make_node_cell_name(std::string_view field, std::uint64_t id, char part) {
+  std::string name(1, node_cell_tag);
+  for (int shift = 8 * (node_id_bytes - 1); shift >= 0; shift -= 8) {
+    name += static_cast<char>(id >> shift);
+  }
+  name += part;
+  name += field;
+  return name;
+}
+
+// Returns the first key below the node, or nothing if a removal in steps has deleted cells.
+std::optional<std::string_view> collect_stale_bounds(std::string_view field,
+                                                     const OrderTree::KeyCells& cells,
+                                                     std::uint64_t id, std::uint32_t level,
+                                                     std::vector<OrderTree::StaleBound>& bounds) {
+  const auto cell = cells.find(make_node_cell_name(field, id, keys_part));
+  if (cell == cells.end()) {
+    return std::nullopt;
+  }
+  std::optional<std::string_view> first_key;
+  for (Decoder decoder(std::string_view(cell->second).substr(1)); !decoder.is_at_end();) {
+    Slot slot;
+    decoder(slot.key);
+    if (level == 0) {
+      return slot.key;
+    }
+    decoder(slot.child_id);
+    const auto key = collect_stale_bounds(field, cells, slot.child_id, level - 1, bounds);
+    if (key && !key->starts_with(slot.key)) {
+      bounds.push_back({std::string(slot.key), std::string(*key), !first_key});
+    }
+    first_key = first_key ? first_key : key;
+  }
+  return first_key;
 }
 
 }  // namespace
@@ -85,15 +123,23 @@ void NodeBuffer::discard_nodes(const Record& record) {
   }
 }
 
-// The id precedes the field, so that the cache compares these names by their first 16 bytes.
 std::string OrderTree::make_cell_name(std::uint64_t id, char part) const {
-  std::string name(1, node_cell_tag);
-  for (int shift = 40; shift >= 0; shift -= 8) {
-    name += static_cast<char>(id >> shift);
+  return make_node_cell_name(field_, id, part);
+}
+
+bool OrderTree::is_key_cell(std::string_view cell_name) {
+  return cell_name.starts_with(node_cell_tag) &&
+         cell_name.substr(1 + node_id_bytes).starts_with(keys_part);
+}
+
+std::vector<OrderTree::StaleBound> OrderTree::list_stale_bounds(std::string_view field,
+                                                                const CollectionHeader& header,
+                                                                const KeyCells& cells) {
+  std::vector<StaleBound> bounds;
+  if (header.item_count > 0) {
+    collect_stale_bounds(field, cells, header.root_id, header.root_level, bounds);
   }
-  name += part;
-  name += field_;
-  return name;
+  return bounds;
 }
 
 bool OrderTree::read_slots(Node& node) {
@@ -255,8 +301,10 @@ void OrderTree::erase_keys(std::size_t first_index, std::size_t key_count) {
       slot.key_count -= key_count;
       const std::optional<std::string> key =
           node->index > 0 ? std::exchange(first_key, std::nullopt) : std::nullopt;
-      if (key && !key->starts_with(slot.key)) {
-        slot.key = shorten_separator(slot.key, *key);
+      const bool is_stale = key && !key->starts_with(slot.key);
+      slot.key = is_stale ? shorten_separator(slot.key, *key) : slot.key;
+      // Releases before 0.4.0 stored the unused bound of the first slot.
+      if (is_stale || !slots.front().key.empty()) {
         write_node(node->id, /*is_leaf=*/false, slots);
       } else {
         write_counts(node->id, slots);

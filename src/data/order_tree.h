@@ -68,6 +68,20 @@ class OrderTree {
   // Erases keys of the position's leaf.
   void erase_keys(std::size_t first_index, std::size_t key_count);
 
+  // The values of a record's cells with the keys of nodes, by cell name.
+  using KeyCells = std::map<std::string, std::string, std::less<>>;
+  static bool is_key_cell(std::string_view cell_name);
+  // A bound that is no prefix of the first key below it, as releases before 0.4.0 leave after a
+  // removal. Erasing the first key of that leaf replaces it, or in a first slot any key below it.
+  struct StaleBound {
+    std::string bound;
+    std::string first_key;
+    bool is_first_slot = false;
+  };
+  static std::vector<StaleBound> list_stale_bounds(std::string_view field,
+                                                   const CollectionHeader& header,
+                                                   const KeyCells& cells);
+
  private:
   struct Node {
     std::uint64_t id = 0;

@@ -132,6 +132,10 @@ Status HistoryReader::add_query(ChangeQuery query, PageCallback callback) {
         to_integer(cursor.shard) > max_shard_count) {
       return make_error(ErrorCode::InvalidArgument, "shard={} is no data shard", cursor.shard);
     }
+    if (query.filter.reads_entries) {
+      LogIndex& index = archiver_indexes_[cursor.shard];
+      index = std::max(index, cursor.next_index);
+    }
   }
   const auto pending = std::make_shared<PendingQuery>(
       PendingQuery{std::move(query), std::move(callback), /*unanswered_count=*/1});

@@ -27,6 +27,10 @@ class HistoryReader {
   Status add_query(ChangeQuery query, PageCallback callback);
   // Call in each iteration. Returns the latest time for the next call.
   Instant run_pending_work() { return jobs_.empty() || is_reading_ ? Instant::max() : start_job(); }
+  // By shard: the highest next_index with which an archiver has asked this process.
+  [[nodiscard]] const std::map<ShardId, LogIndex>& get_archiver_indexes() const {
+    return archiver_indexes_;
+  }
 
  private:
   // The contents of ChangeCursor::hint.
@@ -97,6 +101,7 @@ class HistoryReader {
   std::uint64_t hint_secret_ = 0;        // Only hints of this process name a boundary of its WAL.
   Instant next_read_time_;
   EntryChangeReader change_reader_;
+  std::map<ShardId, LogIndex> archiver_indexes_;
 };
 
 }  // namespace tandemkv

@@ -15,6 +15,6 @@ A first search with 6,000 random members per collection found nothing, since the
 | Rebuild all trees in the purge | Not built. It would log every collection of the cluster |
 | Keep each bound a prefix of the first member below it | Chosen. An insertion cannot break that. A removal of a leaf's first member rewrites at most one more inner node. Not timed |
 
-The format is unchanged. Bounds that release 0.3.3 has written can remain, which docs/erasure.md says.
+The format is unchanged. [A later fix](old-tree-keeps-removed-member.md) removes the bounds that release 0.3.3 has written.
 
 Test: `test_purge_leaves_no_removed_member_in_tree_of_collection` in `tests/operations/test_erasure.py`, whose three cases failed before.

@@ -44,7 +44,10 @@ void prepare_purge(Node& node, const nlohmann::json& arguments, const AdminRespo
     }
   }
   responder.send_json(
-      {{"time_ms", time_ms}, {"is_stored", is_stored}, {"cleared_indexes", cleared_indexes}});
+      {{"time_ms", time_ms},
+       {"is_stored", is_stored},
+       {"cleared_indexes", cleared_indexes},
+       {"archiver_indexes", node.get_worker().get_history_reader().get_archiver_indexes()}});
 }
 
 void continue_purge(Node& node, const nlohmann::json& /*arguments*/,
