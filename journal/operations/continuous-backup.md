@@ -30,13 +30,16 @@ R4 ensures that no other shard depends on a lost write. A replayed write's origi
 - **CB6 (reading).** `read_log` returns committed `EntryRun`s with their checksums (L4), under the cursors, anchors and choice of replica of `ChangeFeed` (L3, Y1 to Y3). The archiver tests those checksums, and so does every reader.
   A cursor that L3 refuses ends the archive: the cluster was replaced by an earlier copy, and needs a new one.
 - **CB7 (segments).** A process creates the next segment of its part once it has a `Cut` entry of each shard, or 16 MiB, or after 1.5 s. Each has a *chunk* for every shard: its entries, its cursor, its base, and the chunk before it.
-  So the last segment is all of a part's state. After any error, and if the name exists, the process reads that segment and continues from it.
+  So the last segment is all of a part's state. A queue of 256 MiB precedes the store. If the name exists, the process discards the queue, reads that segment and continues from it.
 - **CB8 (bases).** A base is one shard's **cells** and `TransactionsReply` at an ordinary marker, verified by D5. A chunk names it once the archived log has passed its marker without a gap, which also ties it to that log (L3).
   The shards' first hashes spread the bases over the day, since a day's log is up to 8.6 TB before compression.
 - **CB9 (manifests).** Part 1 creates a manifest for each complete cut whose shards all have a base. It reads only the indexes of the segments, and needs no table of shards: it follows the entries' hash ranges from 0 on.
 - **CB10 (gaps).** A Y3 gap drops the shard's base and the link to its earlier chunks. No manifest exists from there to the next base.
 - **CB11 (splits).** At a `Split` entry the child gets a chunk that links to the parent's and has the parent's base, which readers filter by hash. Its first epoch exceeds the parent's at the split,
   so no cut is closed by both the whole range and a half. No lock moves. A child whose `Split` entry precedes the archive, or is in a gap, starts as a new shard once its parent's entries lack its hashes.
+- **CB15 (predecessors).** A segment or manifest is created only after a read has found its predecessor unchanged, and any other object only after one of `identity`. Otherwise the process continues from what the store has.
+- **CB16 (audit).** Each part lists the objects that its next cuts need. A base that lacks one is replaced, and no longer counts for the recovery point.
+- **CB17 (tail).** Readers assemble the cuts that the segments have after the last manifest. [lost-objects](archive-lost-objects.md) has the reasons for these three.
 
 `--at TIME` chooses the last manifest whose entries all have an earlier, precise time. The reader:
 
@@ -45,7 +48,7 @@ R4 ensures that no other shard depends on a lost write. A replayed write's origi
 3. sorts the effects of each shard into runs in one temporary file. It skips result records (R9), whose deletions are in no entry;
 4. merges the runs with the base, and passes the cells and the committed locks to `RecordExporter`, which adds prepared amounts (T11), and knows removals in steps (X4) and unassigned deadlines (X8).
 
-Pruning deletes the manifests first, in ascending order, and then the bases and segments that the first remaining one does not need. An erasure creates a *renewal* object, after a cut that follows the command. Each base records the last renewal and the last segment that preceded its marker.
+Pruning deletes the manifests first, in ascending order, and then the bases and segments that the first remaining one does not need. An erasure creates a *renewal* object. Each part waits until its segments have a later marker of every shard, and then takes bases. Each base records the last renewal and the last segment that preceded its marker.
 
 | Choice | Instead of | Why |
 |---|---|---|
@@ -73,7 +76,7 @@ Objects are immutable. `src/archive/format/archive_format.h` has the fields, in 
 
 | Name | Index | Blocks |
 |---|---|---|
-| `identity` | The cluster's id and name, and a random id of the archive. Its own seed has the id 0 | |
+| `identity`, `bases/SHARD/INDEX-NONCE/identity` | The cluster's id and name, and a random id of the archive. Its own seed has the id 0 | |
 | `segments/GENERATION-N-of-COUNT/GROUP/SEQUENCE` | A chunk for each shard of the part, with copies of its `Cut` entries; `strong_only_fields` | Each shard's `EntryRun`s |
 | `bases/SHARD/INDEX-NONCE/PIECE` | The last key of each block | Store pairs in key order |
 | `bases/SHARD/INDEX-NONCE/index` | The last key of each piece. It is created last | The `TransactionsReply` |
@@ -106,7 +109,7 @@ Sequences have no gaps, which makes a missing object certain. An index is at the
 ## Limits
 
 - A logged cut's window is normally the clock skew, and up to about 1.5 s after an election. It is wider where the served epoch needs several heartbeats to cross the cluster.
-- While a shard has no leader or has deferred requests, no cut completes, and that period gets no restorable point. If the cluster is lost meanwhile, so are the other shards' later writes: the designed `--allow-incomplete` is not built.
+- While a shard has no leader or has deferred requests, no cut completes, and that period gets no restorable point. If the cluster is lost meanwhile, only `--allow-incomplete` restores the other shards' later writes.
 - `--key` reads the index of every segment since the shard's base, which is up to 86,400 of them.
 
 ## Unsound designs

@@ -33,15 +33,23 @@ Status run_archiver(AdminClient& admin, const ArchiveArguments& arguments) {
 Status print_archive_status(CatalogPool& pool, const ArchiveArguments& /*arguments*/) {
   ArchiveCatalog& catalog = pool.get_catalog();
   const Result<Manifest> first = read_first_manifest(catalog);
-  const Result<Manifest> last = first.is_ok() ? read_last_manifest(catalog) : first;
-  if (last.is_ok()) {
+  const Result<ArchiveTail> tail = first.is_ok() ? read_archive_tail(catalog) : first.get_status();
+  if (tail.is_ok()) {
+    const Manifest* const last = &tail->cuts.front();
     fmt::print(
         "Cluster:   {}\nShards:    {}\nParts:     {}\nFirst cut: {}\nLast cut:  {}\n",
         format_name_and_id(catalog.get_identity().cluster_name, catalog.get_identity().cluster_id),
         last->index.shards.size(), last->index.partitioning.part_count, describe_manifest(*first),
         describe_manifest(*last));
+    // Part 1 is normally about to create one.
+    if (tail->cuts.size() > 2) {
+      print_diagnostic(
+          "warning: the later cuts up to cut:{} are restorable, but have no manifest\n",
+          tail->cuts.back().number);
+    }
+    print_tail_warnings(*tail);
   }
-  return last.get_status();
+  return tail.get_status();
 }
 
 Status run_archive_verification(CatalogPool& pool, const ArchiveArguments& arguments,
@@ -67,8 +75,14 @@ Status run_pruning(CatalogPool& pool, const ArchiveArguments& arguments) {
     return count.get_status();
   }
   fmt::print("Deleted {} objects.\n", *count);
-  // The archive of a standby has no cut to print.
+  // The probe deletes an object even if the pruning has not.
   ArchiveCatalog& catalog = pool.get_catalog();
+  Status erasure_status = catalog.get_store().check_exclusive_creation();
+  if (erasure_status = erasure_status.is_ok() ? check_erasure(catalog.get_store()) : erasure_status;
+      !erasure_status.is_ok()) {
+    return erasure_status;
+  }
+  // The archive of a standby has no cut to print.
   const Result<std::uint64_t> standby_number = catalog.find_last_number(standby_base_directory);
   const Status status = print_archive_status(pool, arguments);
   return status.code == ErrorCode::Unavailable && standby_number.is_ok() && *standby_number != 0

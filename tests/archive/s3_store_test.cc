@@ -34,10 +34,11 @@ class S3ReplyTest : public testing::Test {
   }
   ~S3ReplyTest() override { ::shutdown(listener_.get_number(), SHUT_RDWR); }
 
-  void set_reply(int status, std::string_view body = "", std::size_t missing_byte_count = 0) {
+  void set_reply(int status, std::string_view body = "", std::size_t missing_byte_count = 0,
+                 std::string_view headers = "") {
     const std::scoped_lock lock(mutex_);
-    reply_ = fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
-                         status, body.size() + missing_byte_count, body);
+    reply_ = fmt::format("HTTP/1.1 {} X\r\n{}Connection: close\r\nContent-Length: {}\r\n\r\n{}",
+                         status, headers, body.size() + missing_byte_count, body);
   }
   std::string get_last_request() {
     const std::scoped_lock lock(mutex_);
@@ -111,6 +112,9 @@ TEST_F(S3ReplyTest, TellsWhichErrorsARepeatCanEnd) {
   for (const auto& [status, expected_code] : {std::pair{503, ErrorCode::Unavailable},
                                               {409, ErrorCode::Unavailable},
                                               {429, ErrorCode::Unavailable},
+                                              {400, ErrorCode::Unavailable},
+                                              {307, ErrorCode::Unavailable},
+                                              {404, ErrorCode::Unavailable},
                                               {403, ErrorCode::Unauthorized},
                                               {301, ErrorCode::InvalidArgument},
                                               {501, ErrorCode::InvalidArgument}}) {
@@ -119,6 +123,19 @@ TEST_F(S3ReplyTest, TellsWhichErrorsARepeatCanEnd) {
     EXPECT_EQ(error.code, expected_code) << status;
     EXPECT_THAT(error.message, testing::EndsWith(R"("Name": "a &\nb")"));
   }
+  set_reply(404, "<Error><Code>NoSuchBucket</Code></Error>");
+  EXPECT_EQ(store_->read_object("a").get_status().code, ErrorCode::InvalidArgument);
+  set_reply(403, "<Error><Code>AccessDenied</Code></Error>");
+  EXPECT_THAT(store_->read_object("a").get_status().message, HasSubstr("s3:ListBucket"));
+}
+
+TEST_F(S3ReplyTest, NoticesThatADeletionKeepsItsObject) {
+  set_reply(204);
+  EXPECT_TRUE(store_->delete_object("a").is_ok());
+  EXPECT_FALSE(store_->has_kept_deleted_object());
+  set_reply(204, "", 0, "X-Amz-Delete-Marker: true\r\n");
+  EXPECT_TRUE(store_->delete_object("a").is_ok());
+  EXPECT_TRUE(store_->has_kept_deleted_object());
 }
 
 TEST_F(S3ReplyTest, SignsTheConditionAndTheSessionTokenAndSendsNoSecret) {
@@ -128,6 +145,7 @@ TEST_F(S3ReplyTest, SignsTheConditionAndTheSessionTokenAndSendsNoSecret) {
 
   EXPECT_THAT(get_last_request(),
               testing::AllOf(testing::StartsWith("PUT /bucket/a/b HTTP"),
+                             HasSubstr("Content-MD5: SzpiGLs+OnMD6KFxpg/Pkg==\r\n"),
                              HasSubstr("x-amz-security-token: token\r\n"),
                              testing::ContainsRegex("SignedHeaders=.*if-none-match.*-token,"),
                              testing::Not(HasSubstr(test_secret_access_key))));

@@ -1,6 +1,5 @@
 """Damaged objects, gaps, replaced clusters, retention and erasure."""
 
-import json
 import random
 import shutil
 import signal
@@ -11,37 +10,13 @@ import pytest
 import tandemkv
 from tandemkv import Range, Request
 
-from archive_support import Archive, wait_for_condition
+from archive_support import wait_for_condition
 from archive_times import format_time, parse_cuts
 from cluster_fixtures import BIN_DIRECTORY, run_cluster
 from sample_records import export_cluster
+from single_node_fixtures import list_objects, list_values, set_records
 
-
-@pytest.fixture
-def cluster(request):
-    with run_cluster("--nodes=1", "--shards=2", *getattr(request, "param", [])) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def archive(cluster, tmp_path):
-    with Archive(cluster, tmp_path) as archive:
-        yield archive
-
-
-def set_records(cluster, value, record_count=20):
-    with tandemkv.Client(cluster.config_path, default_timeout=30) as client:
-        session = client.open_session()
-        for number in range(record_count):
-            session.execute_request(Request().set_field(f"player:{number}", "name", value))
-
-
-def list_values(archive, cut):
-    return {json.loads(line)["fields"]["name"] for line in archive.export_records(cut)}
-
-
-def list_objects(archive, directory=""):
-    return sorted(path for path in (archive.path / directory).rglob("*") if path.is_file())
+pytest_plugins = ["single_node_fixtures"]
 
 
 def test_a_missing_or_changed_object_fails_the_commands_that_need_it(cluster, archive, tmp_path):
@@ -81,7 +56,7 @@ def test_a_missing_or_changed_object_fails_the_commands_that_need_it(cluster, ar
                     failed_directories.add(name.split("/")[0])
                 path.write_bytes(contents)
         assert target.run_client_command("export") == ""
-    assert failed_directories == {"identity", "manifests", "segments", "bases"}
+    assert failed_directories == {"manifests", "segments", "bases"}
 
 
 @pytest.mark.parametrize("cluster", [[

@@ -8,7 +8,7 @@ Found by a model-labelled tester. `standby_archive_is_never_pruned` shows it.
 
 **Fix.** While the cluster is a standby, part 1 lists the present bases in `standby-bases/`. Before the first manifest, pruning, renewal and a restarted manifest writer use the last such object.
 The bases of the last segments alone would not do: a young archive of a primary has no manifest either, but cuts that need earlier bases.
-A renewal takes two rounds of bases, since no cut shows how far the log is archived. An archive with cuts from before the cluster became a standby ends its archiver with an error, since pruning it would delete restorable cuts.
+An archive with cuts from before the cluster became a standby ends its archiver with an error, since pruning it would delete restorable cuts.
 
 **Cost.** That refusal, and a new kind of object, which 0.4.0 ignores.
 

@@ -37,11 +37,29 @@ class ArchiveCatalog {
   [[nodiscard]] const ArchiveIdentity& get_identity() const { return identity_; }
   [[nodiscard]] ObjectStore& get_store() const { return *store_; }
 
-  // Returns false if the object exists.
+  // Fails unless the store still has this archive. An unmounted directory does not.
+  Status check_identity();
+  // Creates the identity in directory, or with the empty one at its own name, unless it exists.
+  // Each base has such a copy. It does not call check_identity.
+  Result<bool> create_identity(std::string_view directory);
+
+  // Returns false if the object exists. Fails as check_identity does.
   Result<bool> create_object(const std::string& name, const auto& index,
                              std::string_view blocks = {}) {
+    const Status status = check_identity();
+    return status.is_ok() ? write_object(name, index, blocks) : status;
+  }
+  // The same without check_identity, for a caller that has just found an object of this archive.
+  Result<bool> write_object(const std::string& name, const auto& index, std::string_view blocks) {
     return store_->create_object(
         name, encode_object(name, identity_.cluster_id, encode_to_string(index), blocks));
+  }
+  // False if the object is absent, or has another index. A store that has lost an object gets
+  // another one under that name.
+  Result<bool> has_object(const std::string& name, const auto& index) {
+    const auto encoded = read_encoded_index(*store_, name, identity_.cluster_id);
+    return encoded.is_ok() ? Result(*encoded && (*encoded)->bytes == encode_to_string(index))
+                           : encoded.get_status();
   }
   // Returns nothing if the object is absent. Index must not have views.
   template <typename Index>
@@ -82,6 +100,9 @@ class ArchiveCatalog {
   Result<std::uint64_t> find_last_number(std::string_view directory) {
     return find_end_number(directory, /*is_last=*/true);
   }
+  // Returns the last absent number from first_number to last_number, or else 0.
+  Result<std::uint64_t> find_absent_number(std::string_view directory, std::uint64_t first_number,
+                                           std::uint64_t last_number);
   // Returns the names of the objects with numbers below end_number, in ascending order.
   Result<std::vector<std::string>> list_names_before(std::string_view directory,
                                                      std::uint64_t end_number);

@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
+#include <algorithm>
+
+#include "archive/catalog/archive_tail.h"
 #include "common/check.h"
 #include "common/keys.h"
 
@@ -23,14 +26,20 @@ Status make_outside_error(ArchiveCatalog& catalog, std::string_view name, const 
                        : first.get_status();
 }
 
+// cuts is as in ArchiveTail.
 Result<Manifest> select_by_time(ArchiveCatalog& catalog, std::int64_t time_ms,
-                                const Manifest& last) {
+                                const std::vector<Manifest>& cuts) {
+  const Manifest& last = cuts.back();
   const std::string time_text = format_archive_time(time_ms);
   // A later manifest could still precede that time.
   if (time_ms > last.index.get_latest_time_ms()) {
     return make_outside_error(catalog, time_text, last);
   }
-  Result<Manifest> manifest = find_manifest_before(catalog, time_ms, last);
+  Result<Manifest> manifest = find_manifest_before(
+      catalog, time_ms,
+      *std::ranges::find_if(cuts.rbegin(), cuts.rend() - 1, [&](const Manifest& cut) {
+        return cut.index.get_latest_time_ms() <= time_ms;
+      }));
   if (!manifest.is_ok() || manifest->number == 0) {
     return manifest.is_ok() ? make_outside_error(catalog, time_text, last) : manifest.get_status();
   }
@@ -43,7 +52,7 @@ Result<Manifest> select_by_time(ArchiveCatalog& catalog, std::int64_t time_ms,
   if (time_ms - manifest->index.get_latest_time_ms() <= max_cut_age_ms) {
     return manifest;
   }
-  const Result<Manifest> next = read_retained_manifest(catalog, manifest->number + 1);
+  const Result<Manifest> next = read_cut(catalog, cuts, manifest->number + 1);
   if (!next.is_ok() || next->number == 0) {
     return next.is_ok() ? make_outside_error(catalog, time_text, last) : next.get_status();
   }
@@ -142,19 +151,35 @@ Result<Manifest> find_last_manifest(ArchiveCatalog& catalog, Manifest last,
 }
 
 Result<Manifest> select_manifest(ArchiveCatalog& catalog, const CutSelector& selector) {
-  Result<Manifest> last = read_last_manifest(catalog);
-  if (!last.is_ok() || selector.is_last()) {
-    return last;
+  const Result<Manifest> last = read_last_manifest(catalog);
+  if (!last.is_ok()) {
+    return last.get_status();
+  }
+  const bool is_after_last = selector.time_ms
+                                 ? *selector.time_ms > last->index.get_latest_time_ms()
+                                 : selector.manifest_number.value_or(UINT64_MAX) > last->number;
+  const Result<ArchiveTail> tail =
+      is_after_last ? read_archive_tail(catalog) : ArchiveTail{{*last}};
+  if (!tail.is_ok()) {
+    return tail.get_status();
   }
   if (selector.time_ms) {
-    return select_by_time(catalog, *selector.time_ms, *last);
+    return select_by_time(catalog, *selector.time_ms, tail->cuts);
   }
-  const std::uint64_t number = *selector.manifest_number;
-  Result<Manifest> manifest =
-      number > last->number ? Manifest() : read_retained_manifest(catalog, number);
+  const std::uint64_t number = selector.manifest_number.value_or(tail->cuts.back().number);
+  Result<Manifest> manifest = read_cut(catalog, tail->cuts, number);
   return manifest.is_ok() && manifest->number == 0
-             ? make_outside_error(catalog, fmt::format("cut:{}", number), *last)
+             ? make_outside_error(catalog, fmt::format("cut:{}", number), tail->cuts.back())
              : manifest;
+}
+
+Result<Manifest> read_cut(ArchiveCatalog& catalog, const std::vector<Manifest>& last_cuts,
+                          std::uint64_t number) {
+  if (number < last_cuts.front().number) {
+    return read_retained_manifest(catalog, number);
+  }
+  return number <= last_cuts.back().number ? last_cuts[number - last_cuts.front().number]
+                                           : Manifest();
 }
 
 }  // namespace tandemkv

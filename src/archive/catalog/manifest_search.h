@@ -32,6 +32,10 @@ Result<Manifest> read_first_manifest(ArchiveCatalog& catalog);
 Result<Manifest> read_last_manifest(ArchiveCatalog& catalog);
 // The number of the result is 0 if that manifest has been pruned. It is an error if it is missing.
 Result<Manifest> read_retained_manifest(ArchiveCatalog& catalog, std::uint64_t number);
+// The same among last_cuts, which is ArchiveTail::cuts, and the manifests before them. The number
+// of the result is also 0 after them.
+Result<Manifest> read_cut(ArchiveCatalog& catalog, const std::vector<Manifest>& last_cuts,
+                          std::uint64_t number);
 // Returns the last manifest up to last for which is_early holds, as it must for all earlier ones.
 // The number of the result is 0 if there is none.
 Result<Manifest> find_last_manifest(ArchiveCatalog& catalog, Manifest last,
@@ -39,7 +43,8 @@ Result<Manifest> find_last_manifest(ArchiveCatalog& catalog, Manifest last,
 // The same for the manifests whose entries have no time after time_ms.
 Result<Manifest> find_manifest_before(ArchiveCatalog& catalog, std::int64_t time_ms, Manifest last);
 
-// Fails if the time of selector is outside the archive, or in a period without a cut.
+// Fails if the time of selector is outside the archive, or in a period without a cut. It also finds
+// the cuts of the ArchiveTail.
 Result<Manifest> select_manifest(ArchiveCatalog& catalog, const CutSelector& selector);
 
 }  // namespace tandemkv

@@ -23,13 +23,23 @@ class SequenceFollower {
 
   // True if the next number can only be absent because it is the next.
   [[nodiscard]] bool is_recent() const { return std::chrono::steady_clock::now() <= expiry_time_; }
+  void expire_observation() { expiry_time_ = {}; }
 
-  // Creates the object after the last one that it has seen. If that exists, it reads the new ones.
-  // Call it only if is_recent().
-  Status create_next_object(Index index) {
+  // CB15: creates the object after the last one that it has seen, if the store still has that one.
+  // If not, or if the next exists, it reads the last one again. Call it only if is_recent().
+  Status create_next_object(Index index, std::string_view blocks = {}) {
     const auto start_time = std::chrono::steady_clock::now();
-    const Result<bool> is_created =
-        catalog_.create_object(make_numbered_name(directory_, last_.number + 1), index);
+    const std::string name = make_numbered_name(directory_, last_.number + 1);
+    const Result<bool> has_last =
+        last_.number == 0
+            ? true
+            : catalog_.has_object(make_numbered_name(directory_, last_.number), last_.index);
+    if (!has_last.is_ok() || !*has_last) {
+      expire_observation();
+      return has_last.is_ok() ? read_new_objects() : has_last.get_status();
+    }
+    const Result<bool> is_created = last_.number == 0 ? catalog_.create_object(name, index, blocks)
+                                                      : catalog_.write_object(name, index, blocks);
     if (!is_created.is_ok() || !*is_created) {
       return is_created.is_ok() ? read_new_objects() : is_created.get_status();
     }
@@ -45,8 +55,9 @@ class SequenceFollower {
     const auto start_time = std::chrono::steady_clock::now();
     if (!is_recent()) {
       Result<NumberedIndex<Index>> last = catalog_.read_last_index<Index>(directory_);
-      if (!last.is_ok()) {
-        return last.get_status();
+      if (Status status = last.is_ok() ? catalog_.check_identity() : last.get_status();
+          !status.is_ok()) {
+        return status;
       }
       last_ = std::move(*last);
       expiry_time_ = start_time + max_observation_age;

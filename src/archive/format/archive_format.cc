@@ -15,10 +15,6 @@ constexpr std::size_t number_digit_count = 16;
 
 std::int64_t get_cut_time_ms(const ManifestIndex::Shard& item) { return item.cut.detail.time_ms; }
 
-std::string make_base_directory(BaseId id) {
-  return fmt::format("{}/{}/{:016x}-{:016x}", base_directory, id.shard, id.index, id.nonce);
-}
-
 }  // namespace
 
 const SegmentChunk* SegmentIndex::find_chunk(ShardId shard) const {
@@ -37,6 +33,18 @@ std::int64_t ManifestIndex::get_latest_time_ms() const {
 bool ManifestIndex::is_time_precise() const {
   return std::ranges::all_of(shards,
                              [](const Shard& item) { return item.cut.detail.is_time_precise; });
+}
+
+std::pair<std::uint64_t, std::uint64_t> ManifestIndex::find_sequences(SegmentStream stream) const {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  for (const Shard& item : shards) {
+    if (item.segment.stream == stream) {
+      first = first == 0 ? item.segment.sequence : std::min(first, item.segment.sequence);
+      last = std::max(last, item.segment.sequence);
+    }
+  }
+  return {first, last};
 }
 
 bool ManifestIndex::is_fenced() const {
@@ -105,6 +113,10 @@ std::optional<SegmentStream> parse_stream_directory(std::string_view component) 
 
 std::string make_segment_name(SegmentId id) {
   return make_numbered_name(make_stream_directory(id.stream), id.sequence);
+}
+
+std::string make_base_directory(BaseId id) {
+  return fmt::format("{}/{}/{:016x}-{:016x}", base_directory, id.shard, id.index, id.nonce);
 }
 
 std::string make_base_name(BaseId id) { return make_base_directory(id) + "/index"; }

@@ -28,6 +28,7 @@ inline constexpr std::string_view standby_base_directory = "standby-bases";
 inline constexpr std::string_view archived_generation_prefix("\0\0\0\0\0\0", 6);
 
 // Of archive_identity_name, whose checksum has ClusterId::None. The first archiver creates it.
+// The directory of each base has a copy.
 struct ArchiveIdentity {
   ClusterId cluster_id = ClusterId::None;
   std::string cluster_name;
@@ -204,6 +205,8 @@ struct ManifestIndex {
   [[nodiscard]] std::int64_t get_earliest_time_ms() const;
   [[nodiscard]] std::int64_t get_latest_time_ms() const;
   [[nodiscard]] bool is_time_precise() const;
+  // The first and the last sequence among the segments of shards in stream, or else zeros.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> find_sequences(SegmentStream stream) const;
   [[nodiscard]] bool is_fenced() const;
   // Splits only divide ranges, so this is the shard of a later manifest's item, or its ancestor.
   [[nodiscard]] const Shard& get_source_shard(const Shard& later_item) const;
@@ -225,6 +228,7 @@ std::string make_stream_directory(SegmentStream stream);
 // Parses the last component of such a directory.
 std::optional<SegmentStream> parse_stream_directory(std::string_view component);
 std::string make_segment_name(SegmentId id);
+std::string make_base_directory(BaseId id);
 std::string make_base_name(BaseId id);
 std::string make_base_piece_name(BaseId id, std::size_t piece_number);
 

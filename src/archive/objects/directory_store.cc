@@ -125,9 +125,13 @@ Result<DirectoryListing> DirectoryStore::execute_listing(std::string_view name) 
     return status.is_ok() ? Result(listing) : status;
   }
   for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    std::error_code ignored_error;  // A read of the object reports it.
-    (entry->is_directory(ignored_error) ? listing.directories : listing.objects)
-        .push_back(entry->path().filename());
+    // Without a type from readdir, this calls stat. A listing without the entry would hide the
+    // newest objects.
+    const bool is_directory = entry->is_directory(error);
+    if (error && error != std::errc::no_such_file_or_directory) {
+      break;
+    }
+    (is_directory ? listing.directories : listing.objects).push_back(entry->path().filename());
   }
   if (error) {
     return make_error(ErrorCode::IoError, "cannot list {}: {}", (root_ / name).native(),

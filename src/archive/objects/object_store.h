@@ -59,6 +59,8 @@ class ObjectStore {
   // Call before writing. Some servers ignore the condition of a creation, which would let two
   // processes publish different objects under one name.
   Status check_exclusive_creation();
+  // True once a deletion has only hidden its object, as in a bucket with versioning.
+  [[nodiscard]] virtual bool has_kept_deleted_object() const { return false; }
 
  private:
   // The arguments of these are valid. A read may return fewer bytes than range has.

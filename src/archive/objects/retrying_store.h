@@ -15,6 +15,10 @@ class RetryingStore final : public ObjectStore {
  public:
   explicit RetryingStore(std::unique_ptr<ObjectStore> store) : store_(std::move(store)) {}
 
+  [[nodiscard]] bool has_kept_deleted_object() const override {
+    return store_->has_kept_deleted_object();
+  }
+
  private:
   static ErrorCode get_code(const Status& status) { return status.code; }
   template <typename Value>

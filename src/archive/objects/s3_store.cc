@@ -1,9 +1,12 @@
 #include "archive/objects/s3_store.h"
 
+#include <absl/strings/escaping.h>
 #include <curl/curl.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
 
 #include "archive/objects/xml_texts.h"
@@ -22,6 +25,42 @@ std::string format_sha256(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
   return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+// A bucket with Object Lock needs it. More servers know it than x-amz-checksum-sha256. Returns
+// nothing if OpenSSL's configuration forbids MD5.
+std::optional<std::string> make_md5_header(std::string_view bytes) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned int byte_count = 0;
+  if (EVP_Digest(bytes.data(), bytes.size(), digest.data(), &byte_count, EVP_md5(), nullptr) != 1) {
+    return std::nullopt;
+  }
+  return "Content-MD5: " +
+         absl::Base64Escape({reinterpret_cast<const char*>(digest.data()), byte_count});
+}
+
+// A reply needs an operator only if it names a wrong setting. Servers and proxies have many others
+// that a repeat ends, such as 400 ThrottlingException, 307, and 409 for a concurrent creation.
+ErrorCode classify_reply(long status, std::string_view s3_code) {
+  constexpr std::array<std::string_view, 8> setting_codes{"AuthorizationHeaderMalformed",
+                                                          "IllegalLocationConstraintException",
+                                                          "InvalidArgument",
+                                                          "InvalidBucketName",
+                                                          "InvalidRequest",
+                                                          "KeyTooLongError",
+                                                          "MethodNotAllowed",
+                                                          "NoSuchBucket"};
+  if (((status == 401 || status == 403) && s3_code != "RequestTimeTooSkewed") ||
+      s3_code == "ExpiredToken" || s3_code == "InvalidToken") {
+    return ErrorCode::Unauthorized;
+  }
+  if (status == 416) {
+    return ErrorCode::IoError;  // The object is shorter than the range.
+  }
+  return status / 100 == 2 || status == 301 || status == 501 ||
+                 std::ranges::count(setting_codes, s3_code) != 0
+             ? ErrorCode::InvalidArgument
+             : ErrorCode::Unavailable;
 }
 
 // A result of 0 ends the transfer.
@@ -46,11 +85,14 @@ S3Store::S3Store(S3Options options, std::string bucket, const std::string& prefi
 }
 
 Result<bool> S3Store::execute_creation(std::string_view name, std::string_view bytes) {
-  const Result<HttpReply> reply =
-      send_request({.method = "PUT",
-                    .name = name,
-                    .headers = {"Content-Type: application/octet-stream", "If-None-Match: *"},
-                    .body = bytes});
+  HttpRequest request{.method = "PUT",
+                      .name = name,
+                      .headers = {"Content-Type: application/octet-stream", "If-None-Match: *"},
+                      .body = bytes};
+  if (std::optional<std::string> header = make_md5_header(bytes)) {
+    request.headers.push_back(std::move(*header));
+  }
+  const Result<HttpReply> reply = send_request(std::move(request));
   if (!reply.is_ok()) {
     return reply.get_status();
   }
@@ -127,6 +169,7 @@ Status S3Store::execute_deletion(std::string_view name) {
   if (!reply.is_ok()) {
     return reply.get_status();
   }
+  has_kept_deleted_object_ |= reply->is_delete_marker;
   return reply->status == 204 || reply->status == 200 || is_object_absent(*reply)
              ? Status()
              : make_reply_error("delete", name, *reply);
@@ -160,6 +203,9 @@ Result<S3Store::HttpReply> S3Store::send_request(HttpRequest request) {
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_reply_bytes);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &reply.body);
+  if (!options_.ca_bundle_path.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_bundle_path.c_str());
+  }
   if (request.body) {
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body->size()));
     // With a null pointer, libcurl would read the standard input.
@@ -167,6 +213,10 @@ Result<S3Store::HttpReply> S3Store::send_request(HttpRequest request) {
   }
   const CURLcode code = curl_easy_perform(handle);
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &reply.status);
+  curl_header* marker = nullptr;
+  reply.is_delete_marker =
+      curl_easy_header(handle, "x-amz-delete-marker", 0, CURLH_HEADER, -1, &marker) == CURLHE_OK &&
+      std::string_view(marker->value) == "true";
   curl_easy_reset(handle);  // It has pointers to local variables.
   if (code == CURLE_WRITE_ERROR) {
     return make_error(ErrorCode::IoError, "the reply to {} {} exceeds max_object_bytes={}",
@@ -195,20 +245,19 @@ Status S3Store::make_reply_error(std::string_view action, std::string_view name,
                                  const HttpReply& reply) const {
   const XmlTexts texts = parse_xml_texts(reply.body).value_or(XmlTexts());
   const std::string_view s3_code = find_xml_text(texts, "/Error/Code");
-  ErrorCode code = ErrorCode::InvalidArgument;
-  if (reply.status == 401 || reply.status == 403 || s3_code == "ExpiredToken") {
-    code = ErrorCode::Unauthorized;
-  } else if ((reply.status >= 500 && reply.status != 501) || reply.status == 408 ||
-             reply.status == 409 || reply.status == 429 || s3_code == "RequestTimeout") {
-    code = ErrorCode::Unavailable;  // 409: a concurrent creation has not ended.
-  } else if (reply.status == 416) {
-    code = ErrorCode::IoError;  // The object is shorter than the range.
+  Status error = make_error(classify_reply(reply.status, s3_code), "cannot {} {}: HTTP status {}",
+                            action, format_url(name), reply.status);
+  if (!s3_code.empty()) {
+    error.message += fmt::format(", {}: {}", quote_bytes(s3_code),
+                                 quote_bytes(find_xml_text(texts, "/Error/Message"), 200));
   }
-  return make_error(code, "cannot {} {}: HTTP status {}{}", action, format_url(name), reply.status,
-                    s3_code.empty()
-                        ? ""
-                        : fmt::format(", {}: {}", quote_bytes(s3_code),
-                                      quote_bytes(find_xml_text(texts, "/Error/Message"), 200)));
+  // Without s3:ListBucket, that is also the answer for an absent object.
+  if (s3_code == "AccessDenied") {
+    error.message +=
+        "; reading needs s3:GetObject and s3:ListBucket, and writing also s3:PutObject and "
+        "s3:DeleteObject";
+  }
+  return error;
 }
 
 // A missing bucket, and a server that is no object store, answer with 404 too.

@@ -13,7 +13,8 @@ struct S3Options {
   std::string region;
   std::string access_key_id;
   std::string secret_access_key;
-  std::string session_token;  // Empty unless the credentials are temporary.
+  std::string session_token;   // Empty unless the credentials are temporary.
+  std::string ca_bundle_path;  // Empty for the system's certificate authorities.
 };
 
 // The objects below a prefix in a bucket of an S3-compatible server. It contacts only the endpoint,
@@ -22,6 +23,8 @@ class S3Store final : public ObjectStore {
  public:
   // Precondition: bucket and prefix, unless that is empty, pass check_object_name.
   S3Store(S3Options options, std::string bucket, const std::string& prefix);
+
+  [[nodiscard]] bool has_kept_deleted_object() const override { return has_kept_deleted_object_; }
 
  private:
   struct HttpRequest {
@@ -34,6 +37,7 @@ class S3Store final : public ObjectStore {
   struct HttpReply {
     long status = 0;
     std::string body;
+    bool is_delete_marker = false;
   };
 
   Result<bool> execute_creation(std::string_view name, std::string_view bytes) override;
@@ -54,6 +58,7 @@ class S3Store final : public ObjectStore {
   const std::string bucket_;
   const std::string prefix_;                             // Empty, or it ends with '/'.
   const std::unique_ptr<void, void (*)(void*)> handle_;  // It keeps the connection open.
+  bool has_kept_deleted_object_ = false;
 };
 
 }  // namespace tandemkv

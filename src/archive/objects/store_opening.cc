@@ -32,6 +32,9 @@ Result<S3Options> read_s3_options() {
                         "{} has a space, a line ending or another unprintable character", name);
     }
   }
+  if (const char* const path = std::getenv("AWS_CA_BUNDLE")) {
+    options.ca_bundle_path = path;
+  }
   std::string& endpoint = options.endpoint_url;
   if (endpoint.ends_with('/')) {
     endpoint.pop_back();

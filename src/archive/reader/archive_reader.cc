@@ -24,6 +24,17 @@ Status check_span_end(const ManifestIndex::Shard& item, LogIndex index, const En
 
 Result<std::unique_ptr<ArchiveReader>> ArchiveReader::open_cut(const ArchiveReadOptions& options) {
   Result<ArchiveCatalog> catalog = ArchiveCatalog::open_archive(options.url);
+  if (catalog.is_ok() && options.cut.is_last()) {
+    Result<ArchiveTail> tail = read_archive_tail(*catalog);
+    if (!tail.is_ok()) {
+      return tail.get_status();
+    }
+    auto reader = std::make_unique<ArchiveReader>(
+        *catalog, options.allows_incomplete ? tail->make_incomplete_manifest() : tail->cuts.back(),
+        options);
+    reader->tail_ = std::move(*tail);
+    return reader;
+  }
   Result<Manifest> manifest =
       catalog.is_ok() ? select_manifest(*catalog, options.cut) : catalog.get_status();
   if (!manifest.is_ok()) {
@@ -111,7 +122,10 @@ Status ArchiveReader::replay_effects(const std::vector<SourceShard*>& shards,
   const auto add_effects = [&](const ReplayedEntry& replayed) {
     SourceShard& shard = *shards[replayed.span_index];
     const ManifestIndex::Shard& item = get_item(shard);
-    Status status = check_span_end(item, replayed.index, replayed.entry);
+    // Any entry can end a log.
+    Status status = options_.allows_incomplete && replayed.index == item.cut.index
+                        ? Status()
+                        : check_span_end(item, replayed.index, replayed.entry);
     bool is_selected = false;
     visit_effects(replayed.entry.effects, [&](const Effect& effect, bool is_new_record) {
       // No entry has the deletion of a stored result (R9), which is an internal record.

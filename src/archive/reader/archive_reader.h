@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/catalog/archive_tail.h"
 #include "archive/catalog/catalog_pool.h"
 #include "archive/catalog/manifest_search.h"
 #include "archive/reader/effect_sorter.h"
@@ -19,6 +20,7 @@ struct ArchiveReadOptions {
   BackupPart part;  // Only the shards whose ids are in it are read.
   std::size_t job_count = 8;
   std::size_t buffer_bytes = std::size_t{512} << 20;  // For unsorted effects, in all.
+  bool allows_incomplete = false;  // Also the entries after the last cut. See ArchiveTail.
 };
 
 // The records of an archive at one cut: each shard's base, the later effects, and the committed
@@ -30,6 +32,8 @@ class ArchiveReader final : public BackupSource {
   ArchiveReader(const ArchiveCatalog& catalog, Manifest manifest, ArchiveReadOptions options);
 
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  // Set only if open_cut has selected the last cut.
+  [[nodiscard]] const std::optional<ArchiveTail>& get_tail() const { return tail_; }
 
   // Reads the logs of the shards that can have such keys into a temporary file.
   Status prepare_reads(const std::vector<std::string>& keys,
@@ -70,6 +74,7 @@ class ArchiveReader final : public BackupSource {
 
   const ArchiveReadOptions options_;
   const Manifest manifest_;
+  std::optional<ArchiveTail> tail_;
   CatalogPool pool_;
   BackupSummary summary_;
   ShardTable table_{1};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "archive/catalog/archive_tail.h"
 #include "archive/catalog/manifest_search.h"
 #include "archive/reader/archive_reader.h"
 #include "archive/reader/base_reader.h"
@@ -65,10 +66,11 @@ Status verify_retained_uses(CatalogPool& pool, std::vector<LastUse> uses,
 Result<std::vector<RestorablePeriod>> verify_archive(CatalogPool& pool, std::uint64_t first_number,
                                                      const ProgressHandler& report_progress) {
   constexpr std::uint64_t batch_size = 256;
-  const Result<Manifest> last = read_last_manifest(pool.get_catalog());
-  if (!last.is_ok()) {
-    return last.get_status();
+  const Result<ArchiveTail> tail = read_archive_tail(pool.get_catalog());
+  if (!tail.is_ok() || !tail->error.is_ok()) {
+    return tail.is_ok() ? tail->error : tail.get_status();
   }
+  const Manifest* const last = &tail->cuts.back();
   std::vector<RestorablePeriod> periods;
   std::map<ShardId, LastUse> current_uses;
   std::vector<LastUse> ended_uses;
@@ -80,7 +82,7 @@ Result<std::vector<RestorablePeriod>> verify_archive(CatalogPool& pool, std::uin
     std::vector<Result<Manifest>> manifests(std::min(batch_size, last->number + 1 - number),
                                             Status());
     Status status = pool.process_items(manifests.size(), [&](std::size_t job, std::size_t index) {
-      manifests[index] = read_retained_manifest(pool.get_catalog(job), number + index);
+      manifests[index] = read_cut(pool.get_catalog(job), tail->cuts, number + index);
       return manifests[index].get_status();
     });
     if (!status.is_ok()) {

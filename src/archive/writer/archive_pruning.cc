@@ -154,26 +154,6 @@ struct BaseFollower {
   SequenceFollower<StandbyBasesIndex> standby_bases;
 };
 
-// Returns once every shard has a base whose marker follows the call.
-Status request_new_bases(ArchiveCatalog& catalog, BaseFollower& follower,
-                         const ProgressHandler& report_progress) {
-  const Result<std::uint64_t> last_number = catalog.find_last_number(renewal_directory);
-  if (!last_number.is_ok()) {
-    return last_number.get_status();
-  }
-  // A renewal that another command has created since the listing serves as well.
-  const Status status = catalog
-                            .create_object(make_numbered_name(renewal_directory, *last_number + 1),
-                                           RenewalIndex{read_unix_time_ms()})
-                            .get_status();
-  return !status.is_ok() ? status : follower.wait_for_bases([&](const Bases& bases) {
-    const std::size_t renewed_count = std::ranges::count_if(
-        bases, [&](const BaseReference& base) { return base.renewal_number > *last_number; });
-    report_progress(fmt::format("{} of {} shards have a new base", renewed_count, bases.size()));
-    return renewed_count == bases.size();
-  });
-}
-
 }  // namespace
 
 Result<std::uint64_t> prune_archive(CatalogPool& pool, Duration retention) {
@@ -207,28 +187,49 @@ Result<std::uint64_t> prune_archive(CatalogPool& pool, Duration retention) {
     }
   }
   ObjectNames names;
-  Status status = list_unneeded_objects(catalog, list_bases(first->index), names);
+  // After the store has lost segments, their successors can name an earlier base again.
+  Bases bases = list_bases(first->index);
+  std::ranges::copy(list_bases(last->index), std::back_inserter(bases));
+  Status status = list_unneeded_objects(catalog, bases, names);
   status = status.is_ok() ? delete_objects(pool, names) : status;
+  if (const std::int64_t lag_ms = last->index.get_earliest_time_ms() - read_unix_time_ms();
+      status.is_ok() && retention != Duration::zero() && lag_ms > max_cut_age_ms) {
+    return make_error(ErrorCode::Unavailable,
+                      "this machine's clock is {} ms behind the last cut, so that much more than "
+                      "the retention is kept; correct the wrong clock",
+                      lag_ms);
+  }
   return status.is_ok() ? Result<std::uint64_t>(manifests->size() + names.size()) : status;
 }
 
+Status check_erasure(const ObjectStore& store) {
+  return store.has_kept_deleted_object()
+             ? Status{ErrorCode::InvalidArgument,
+                      "the bucket has versioning, so a pruning neither erases values nor frees "
+                      "space; delete the noncurrent versions too, as by a lifecycle rule"}
+             : Status();
+}
+
 Status renew_bases(ArchiveCatalog& catalog, const ProgressHandler& report_progress) {
-  const std::int64_t start_time_ms = read_unix_time_ms();
-  BaseFollower follower(catalog);
-  // The segment with a new base's marker must have no entry from before the call.
-  report_progress("waiting for a new cut, which needs `archive run` for every part");
-  Status status = follower.wait_for_bases([&](const Bases&) {
-    constexpr std::int64_t max_clock_error_ms = 2000;
-    const ManifestIndex& manifest = follower.manifests.get_last().index;
-    return !follower.has_manifest() ||
-           (manifest.is_time_precise() &&
-            manifest.get_earliest_time_ms() > start_time_ms + max_clock_error_ms);
-  });
-  // A standby has no cut, so the markers of a first renewal show that its log is archived that far.
-  if (status.is_ok() && !follower.has_manifest()) {
-    status = request_new_bases(catalog, follower, report_progress);
+  const Result<std::uint64_t> last_number = catalog.find_last_number(renewal_directory);
+  if (!last_number.is_ok()) {
+    return last_number.get_status();
   }
-  return status.is_ok() ? request_new_bases(catalog, follower, report_progress) : status;
+  // A renewal that another command has created since the listing serves as well.
+  if (const Result<bool> is_created =
+          catalog.create_object(make_numbered_name(renewal_directory, *last_number + 1),
+                                RenewalIndex{read_unix_time_ms()});
+      !is_created.is_ok()) {
+    return is_created.get_status();
+  }
+  report_progress("waiting for new bases, which need `archive run` for every part");
+  return BaseFollower(catalog).wait_for_bases([&](const Bases& bases) {
+    const std::size_t renewed_count = std::ranges::count_if(
+        bases, [&](const BaseReference& base) { return base.renewal_number > *last_number; });
+    report_progress(fmt::format("{} of {} shards have a new base; each needs `archive run`",
+                                renewed_count, bases.size()));
+    return renewed_count == bases.size();
+  });
 }
 
 }  // namespace tandemkv

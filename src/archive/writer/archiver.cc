@@ -10,6 +10,7 @@
 #include "archive/writer/log_archiver.h"
 #include "archive/writer/manifest_writer.h"
 #include "archive/writer/standby_base_writer.h"
+#include "archive/writer/store_auditor.h"
 #include "backup/cluster_reader.h"
 #include "cluster/admin/settings_client.h"
 #include "runtime/random_seed.h"
@@ -57,11 +58,28 @@ Status Archiver::start_threads(AdminClient& admin) {
     return status;
   }
   const SegmentStream stream{*partitioning, options_.part.number};
-  tasks_.start_thread(
-      [this, stream, client = admin.open_sibling(), catalog = root->open_sibling()]() mutable {
-        LogArchiver archiver(*client, catalog, stream, state_);
-        tasks_.repeat_step("archive the log", 100ms, [&] { return archiver.run_step(); });
-      });
+  if (const Status status = check_erasure(root->get_store()); !status.is_ok()) {
+    spdlog::warn("{}", status.message);
+  }
+  const auto uploader = std::make_shared<SegmentUploader>(root->open_sibling(), stream, state_);
+  tasks_.start_thread([this, uploader] {
+    tasks_.repeat_step("archive the log", 0ms, [&]() -> Result<bool> {
+      const Status status = uploader->run_step();
+      return status.is_ok() ? Result(true) : status;
+    });
+  });
+  tasks_.start_thread([this, stream, uploader, client = admin.open_sibling(),
+                       catalog = root->open_sibling()]() mutable {
+    LogArchiver archiver(*client, catalog, stream, *uploader, state_);
+    tasks_.repeat_step("read the log", 100ms, [&] { return archiver.run_step(); });
+  });
+  tasks_.start_thread([this, stream, catalog = root->open_sibling()]() mutable {
+    StoreAuditor auditor(catalog, stream, state_);
+    tasks_.repeat_step("list the needed objects", 2s, [&]() -> Result<bool> {
+      const Status status = auditor.run_step();
+      return status.is_ok() ? Result(false) : status;
+    });
+  });
   tasks_.start_thread([this, stream, client = admin.open_sibling(),
                        pool = CatalogPool(*root, options_.job_count)]() mutable {
     BaseArchiver archiver(*client, pool, stream, options_.base_interval, state_);
@@ -130,8 +148,8 @@ void Archiver::add_metrics(MetricList& list) const {
                    state_.base_bytes.load());
   list.add_counter("archive_gaps_total", "Ranges of entries that no replica retained any more.",
                    state_.gap_count.load());
-  list.add_counter("archive_errors_total", "Failed steps, which are repeated.",
-                   tasks_.get_error_count());
+  list.add_counter("archive_errors_total", "Failed steps, which are repeated, and lost objects.",
+                   tasks_.get_error_count() + state_.loss_count);
 }
 
 }  // namespace tandemkv

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <stop_token>
 #include <vector>
 
@@ -28,6 +29,8 @@ class BaseArchiver {
   Result<bool> run_step(const std::stop_token& stop_token);
 
  private:
+  Status prepare_renewal();
+  Status check_finished_base(ArchiveCatalog& catalog, BaseId id) const;
   [[nodiscard]] bool is_due(const BaseReference& base, KeyHash first_hash) const;
   // Those without any base are first.
   [[nodiscard]] std::vector<ShardId> list_due_shards();
@@ -40,6 +43,10 @@ class BaseArchiver {
   ArchiverState& state_;
   SequenceFollower<RenewalIndex> renewals_;
   SequenceFollower<SegmentIndex> segments_;
+  std::uint64_t marked_renewal_number_ = 0;
+  std::map<ShardId, LogIndex> renewal_markers_;  // They follow that renewal.
+  std::uint64_t ready_renewal_number_ =
+      0;                           // No segment after the last has an entry from before it.
   std::size_t failure_count_ = 0;  // Since the last success.
 };
 

@@ -50,7 +50,8 @@ Status BaseWriter::finish_base(const TransactionsReply& transactions) {
     return status;
   }
   index_.transactions = append_block(blocks_, encode_to_string(transactions));
-  return catalog_.create_object(make_base_name(id_), index_, blocks_).get_status();
+  const Status status = catalog_.create_object(make_base_name(id_), index_, blocks_).get_status();
+  return status.is_ok() ? catalog_.create_identity(make_base_directory(id_)).get_status() : status;
 }
 
 }  // namespace tandemkv

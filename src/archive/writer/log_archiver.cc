@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "archive/catalog/sequence_follower.h"
 #include "cluster/admin/change_round.h"
 #include "cluster/admin/cluster_status.h"
 
@@ -21,22 +20,31 @@ constexpr std::chrono::seconds outage_warning_interval(10);
 }  // namespace
 
 Result<bool> LogArchiver::run_step() {
+  if (std::optional<NumberedSegment> start = uploader_.take_new_start()) {
+    last_segment_ = std::move(start);
+    builder_.reset();
+    feed_.reset();
+  }
+  if (!last_segment_ || uploader_.is_full()) {
+    admin_.poll_connections();
+    return false;
+  }
   Status status = refresh_map();
   if (status.is_ok() && !builder_) {
-    status = load_last_segment();
+    status = continue_last_segment();
   }
   status = status.is_ok() ? read_logs() : status;
   if (status.is_ok() && builder_->has_changes() &&
       (builder_->has_cut_of_each_shard() ||
        SteadyClock::now() > segment_time_ + max_segment_interval)) {
-    status = create_segment();
+    queue_segment();
   }
   if (status.is_ok()) {
     return feed_->has_progress();
   }
   builder_.reset();
   feed_.reset();
-  return status.code == ErrorCode::Conflict ? Result(false) : status;
+  return status;
 }
 
 Status LogArchiver::refresh_map() {
@@ -46,7 +54,11 @@ Status LogArchiver::refresh_map() {
   // The contact may be cut off, and miss the moves and splits.
   const bool is_outdated = feed_ && (feed_->find_unavailable_shard().has_value() ||
                                      feed_shard_count_ != builder_->get_shard_count());
-  Result<ClusterMap> map = is_outdated ? map_client_.fetch_newest_map() : map_client_.fetch_map();
+  // It would miss new strong_only_fields too, whereas the shards' leaders reach their peers.
+  const NodeId contact =
+      source_nodes_.empty() ? NodeId::None : source_nodes_[++refresh_count_ % source_nodes_.size()];
+  Result<ClusterMap> map =
+      is_outdated ? map_client_.fetch_newest_map() : map_client_.fetch_map(contact);
   if (!map.is_ok()) {
     return map.get_status();
   }
@@ -57,12 +69,9 @@ Status LogArchiver::refresh_map() {
   return builder_ ? add_missing_shards() : Status();
 }
 
-Status LogArchiver::load_last_segment() {
+Status LogArchiver::continue_last_segment() {
   segment_time_ = available_time_ = SteadyClock::now();
-  const auto last = catalog_.read_last_index<SegmentIndex>(make_stream_directory(stream_));
-  if (!last.is_ok()) {
-    return last.get_status();
-  }
+  const std::optional<NumberedSegment>& last = last_segment_;
   builder_.emplace(stream_, map_.get_metadata_shard(), last->number + 1);
   builder_->continue_segment({stream_, last->number}, last->index);
   if (last->number == 0 && stream_.partitioning.generation > 0) {
@@ -139,6 +148,12 @@ Status LogArchiver::read_logs() {
   if (Status status = run_change_round(admin_, *feed_, queries, last_error); !status.is_ok()) {
     return status;
   }
+  if (last_error.is_ok()) {
+    source_nodes_.clear();
+    for (const auto& [node, query] : queries) {
+      source_nodes_.push_back(node);
+    }
+  }
   if (const std::optional<ShardId> shard = feed_->find_replaced_shard()) {
     return make_error(ErrorCode::InvalidArgument,
                       "the cluster was replaced by an earlier copy of itself: shard {} lacks "
@@ -162,13 +177,13 @@ void LogArchiver::handle_run(const LoggedRun& logged) {
     handler_status_ = builder_->add_run(logged.shard, logged.run);
   }
   if (handler_status_.is_ok() && builder_->get_run_bytes() >= segment_run_bytes) {
-    handler_status_ = create_segment();
+    queue_segment();
   }
 }
 
 void LogArchiver::handle_gap(ShardId shard, const HistoryGap& gap) {
   if (handler_status_.is_ok() && builder_->get_run_bytes() > 0) {
-    handler_status_ = create_segment();
+    queue_segment();
   }
   if (handler_status_.is_ok()) {
     builder_->skip_gap(shard, gap);
@@ -180,32 +195,20 @@ void LogArchiver::handle_gap(ShardId shard, const HistoryGap& gap) {
   }
 }
 
-Status LogArchiver::create_segment() {
+void LogArchiver::queue_segment() {
   const SegmentId id = builder_->get_id();
-  const SteadyClock::time_point start_time = SteadyClock::now();
-  if (start_time > segment_time_ + max_observation_age) {
-    const Result<std::uint64_t> last = catalog_.find_last_number(make_stream_directory(stream_));
-    if (!last.is_ok() || *last + 1 != id.sequence) {
-      return last.is_ok() ? Status{ErrorCode::Conflict} : last.get_status();
-    }
-  }
   builder_->complete_anchors(feed_->list_cursors());
   std::string blocks;
   SegmentIndex index = builder_->make_index(blocks);
   ClusterConfig config;
   apply_stored_settings(map_.settings, config);
   index.strong_only_fields = config.strong_only_fields;
-  const Result<bool> is_created = catalog_.create_object(make_segment_name(id), index, blocks);
-  if (!is_created.is_ok() || !*is_created) {
-    return is_created.is_ok() ? Status{ErrorCode::Conflict} : is_created.get_status();
-  }
-  state_.log_bytes += builder_->get_run_bytes();
-  state_.segment_bytes += blocks.size();
-  segment_time_ = start_time;
+  last_segment_ = {id.sequence, index};
+  uploader_.add_segment(*last_segment_, std::move(blocks), builder_->get_run_bytes());
+  segment_time_ = SteadyClock::now();
   builder_.emplace(stream_, map_.get_metadata_shard(), id.sequence + 1);
   builder_->continue_segment(id, index);
   offer_bases();
-  return {};
 }
 
 void LogArchiver::offer_bases() {

@@ -3,36 +3,40 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "archive/catalog/manifest_search.h"
 
 namespace tandemkv {
-namespace {
-
-// A child continues the indexes of its parent.
-bool has_gap(const ManifestIndex& earlier, const ManifestIndex& later) {
-  return !earlier.shards.empty() && std::ranges::any_of(later.shards, [&](const auto& item) {
-    return item.gapless_index > earlier.get_source_shard(item).cut.index + 1;
-  });
-}
-
-}  // namespace
 
 ManifestWriter::ManifestWriter(CatalogPool& pool, SegmentStream stream, ArchiverState& state)
     : pool_(pool),
       partitioning_(stream.partitioning),
       state_(state),
-      manifests_(pool.get_catalog(), manifest_directory) {
-  for (std::uint32_t number = 1; stream.part_number == 1 && number <= partitioning_.part_count;
-       ++number) {
-    cursors_.push_back({{{partitioning_, number}, 1}});
+      manifests_(pool.get_catalog(), manifest_directory),
+      cursors_(stream.part_number == 1 ? partitioning_.part_count : 0) {
+  discard_segments();
+}
+
+void ManifestWriter::discard_segments() {
+  for (std::uint32_t number = 0; StreamCursor & cursor : cursors_) {
+    cursor = {{{partitioning_, ++number}, 1}};
   }
+  assembler_ = {};
+  adopted_number_ = 0;
 }
 
 Status ManifestWriter::adopt_last_manifest(const Status& status) {
   read_time_ = SteadyClock::now() + std::chrono::milliseconds(cursors_.empty() ? 0 : 2000);
   const auto& [number, manifest] = manifests_.get_last();
+  if (number < adopted_number_) {
+    spdlog::error("the store has lost the manifests after cut:{}, up to cut:{}", number,
+                  adopted_number_);
+    ++state_.loss_count;
+    discard_segments();
+  }
   if (number == 0) {
+    state_.manifest_number = 0;
     return status.is_ok() && !cursors_.empty() ? skip_standby_segments() : status;
   }
   if (manifest.partitioning != partitioning_) {
@@ -40,21 +44,32 @@ Status ManifestWriter::adopt_last_manifest(const Status& status) {
                       "the archive was repartitioned, and now needs processes with --part N/{}",
                       manifest.partitioning.part_count);
   }
-  state_.recovery_time_ms = manifest.get_earliest_time_ms();
+  // Only the cuts before an unusable base can be restorable.
+  std::int64_t recovery_time_ms = manifest.get_earliest_time_ms();
+  for (const ManifestIndex::Shard& item : manifest.shards) {
+    if (!state_.is_base_usable(item.base.id)) {
+      recovery_time_ms = std::min(recovery_time_ms, item.base.time_ms);
+    }
+  }
+  state_.recovery_time_ms = recovery_time_ms;
   if (state_.manifest_number.exchange(number) == 0) {
     spdlog::info("the archive is restorable up to {}", describe_manifest(manifests_.get_last()));
   }
   assembler_.skip_manifest(manifest);
-  for (StreamCursor& cursor : cursors_) {
-    std::optional<SegmentId> first_segment;
-    for (const ManifestIndex::Shard& item : manifest.shards) {
-      if (item.segment.stream == cursor.next_segment.stream) {
-        first_segment = std::min(first_segment.value_or(item.segment), item.segment);
-      }
+  if (std::exchange(adopted_number_, number) != number) {
+    for (StreamCursor& cursor : cursors_) {
+      cursor.skip_segments(manifest.find_sequences(cursor.next_segment.stream).first);
     }
-    cursor.next_segment = std::max(cursor.next_segment, first_segment.value_or(SegmentId()));
   }
   return status;
+}
+
+void ManifestWriter::StreamCursor::skip_segments(std::uint64_t sequence) {
+  if (sequence > next_segment.sequence) {
+    next_segment.sequence = sequence;
+    previous_index.reset();
+    check_time = {};
+  }
 }
 
 Status ManifestWriter::skip_standby_segments() {
@@ -62,7 +77,7 @@ Status ManifestWriter::skip_standby_segments() {
   for (const SegmentId& segment : last.is_ok() ? last->index.segments : std::vector<SegmentId>()) {
     for (StreamCursor& cursor : cursors_) {
       if (cursor.next_segment.stream == segment.stream) {
-        cursor.next_segment = std::max(cursor.next_segment, segment);
+        cursor.skip_segments(segment.sequence);
       }
     }
   }
@@ -71,27 +86,69 @@ Status ManifestWriter::skip_standby_segments() {
 
 Result<std::optional<SegmentIndex>> ManifestWriter::read_next_segment(ArchiveCatalog& catalog,
                                                                       StreamCursor& cursor) {
-  const SegmentId id = cursor.next_segment;
-  std::uint64_t last_sequence = 0;
+  SegmentId& id = cursor.next_segment;
   if (SteadyClock::now() > cursor.check_time + max_observation_age) {
     const Result<std::uint64_t> last = catalog.find_last_number(make_stream_directory(id.stream));
-    if (!last.is_ok()) {
-      return last.get_status();
+    if (Status status = last.is_ok() ? catalog.check_identity() : last.get_status();
+        !status.is_ok()) {
+      return status;
     }
-    last_sequence = *last;
+    cursor.listed_sequence = *last;
     cursor.check_time = SteadyClock::now();
+    // The store has lost the segments that the last manifest names, so they are created again.
+    id.sequence = cursor.previous_index ? id.sequence : std::min(id.sequence, *last + 1);
   }
   auto segment = catalog.find_object<SegmentIndex>(make_segment_name(id));
   if (!segment.is_ok()) {
     return segment.get_status();
   }
-  if (!*segment && id.sequence <= last_sequence) {
-    return make_absence_error(make_segment_name(id));
-  }
   return *segment ? std::optional(std::move((*segment)->index)) : std::nullopt;
 }
 
-Result<bool> ManifestWriter::read_next_segments() {
+Result<bool> ManifestWriter::has_previous_segments() {
+  std::atomic<bool> has_segments = true;
+  const Status status =
+      pool_.process_items(cursors_.size(), [&](std::size_t job, std::size_t index) {
+        const StreamCursor& cursor = cursors_[index];
+        const SegmentId id{cursor.next_segment.stream, cursor.next_segment.sequence - 1};
+        const Result<bool> has_segment =
+            cursor.previous_index
+                ? pool_.get_catalog(job).has_object(make_segment_name(id), *cursor.previous_index)
+                : true;
+        if (has_segment.is_ok() && !*has_segment) {
+          has_segments = false;
+        }
+        return has_segment.get_status();
+      });
+  return status.is_ok() ? Result(has_segments.load()) : status;
+}
+
+// The StoreAuditor of its part asks for the new bases that end the gap.
+Status ManifestWriter::skip_lost_segment(StreamCursor& cursor) {
+  // The whole store may have changed since the listing.
+  const Result<std::uint64_t> last =
+      pool_.get_catalog().find_last_number(make_stream_directory(cursor.next_segment.stream));
+  const auto segment =
+      last.is_ok()
+          ? pool_.get_catalog().find_object<SegmentIndex>(make_segment_name(cursor.next_segment))
+          : last.get_status();
+  if (!segment.is_ok()) {
+    return segment.get_status();
+  }
+  cursor.listed_sequence = *last;
+  if (!*segment && cursor.next_segment.sequence < *last) {
+    spdlog::error("{}; no cut completes until the next bases",
+                  make_absence_error(make_segment_name(cursor.next_segment)).message);
+    ++state_.loss_count;
+    cursor.lost_segment = cursor.next_segment;
+    ++cursor.next_segment.sequence;
+    cursor.previous_index.reset();
+    has_skipped_segment_ = true;
+  }
+  return {};
+}
+
+Result<bool> ManifestWriter::read_next_segments(bool is_check_due) {
   std::vector<Result<std::optional<SegmentIndex>>> segments(cursors_.size(), Status());
   const Status status =
       pool_.process_items(cursors_.size(), [&](std::size_t job, std::size_t index) {
@@ -101,14 +158,38 @@ Result<bool> ManifestWriter::read_next_segments() {
   if (!status.is_ok()) {
     return status;
   }
+  // CB15: assembler_ must have nothing from a segment that the store has lost.
+  if (is_check_due ||
+      std::ranges::any_of(segments, [](const auto& segment) { return segment->has_value(); })) {
+    if (const Result<bool> has_segments = has_previous_segments();
+        !has_segments.is_ok() || !*has_segments) {
+      if (has_segments.is_ok()) {
+        discard_segments();
+        manifests_.expire_observation();
+        read_time_ = {};
+      }
+      return has_segments;
+    }
+  }
   bool has_found_segment = false;
   for (std::size_t index = 0; index < cursors_.size(); ++index) {
-    if (const std::optional<SegmentIndex>& segment = *segments[index]) {
-      StreamCursor& cursor = cursors_[index];
+    StreamCursor& cursor = cursors_[index];
+    if (std::optional<SegmentIndex>& segment = *segments[index]) {
+      cursor.previous_index = segment;
+      for (SegmentChunk& chunk : segment->chunks) {
+        if (cursor.lost_segment.is_set() && chunk.base.earlier_segment < cursor.lost_segment) {
+          chunk.base = {};
+        }
+      }
       assembler_.add_segment(cursor.next_segment, *segment);
       strong_only_fields_ = segment->strong_only_fields;
       ++cursor.next_segment.sequence;
       cursor.check_time = SteadyClock::now();
+      has_found_segment = true;
+    } else if (cursor.next_segment.sequence < cursor.listed_sequence) {
+      if (Status skip_status = skip_lost_segment(cursor); !skip_status.is_ok()) {
+        return skip_status;
+      }
       has_found_segment = true;
     }
   }
@@ -118,14 +199,14 @@ Result<bool> ManifestWriter::read_next_segments() {
 Status ManifestWriter::create_manifests() {
   while (std::optional<ManifestIndex> manifest = assembler_.find_complete_cut()) {
     const ManifestIndex& previous = manifests_.get_last().index;
-    manifest->strong_only_fields = strong_only_fields_;
-    manifest->partitioning = partitioning_;
-    manifest->gap_count = previous.gap_count + (has_gap(previous, *manifest) ? 1 : 0);
-    Status status = check_manifest(*manifest);
+    const std::uint64_t gap_count = previous.gap_count;
+    Status status = complete_manifest(*manifest, previous, partitioning_, strong_only_fields_);
+    manifest->gap_count = has_skipped_segment_ ? gap_count + 1 : manifest->gap_count;
     if (status.is_ok()) {
       status = manifests_.is_recent() ? manifests_.create_next_object(std::move(*manifest))
                                       : manifests_.read_new_objects();
     }
+    has_skipped_segment_ &= manifests_.get_last().index.gap_count == gap_count;
     if (status = adopt_last_manifest(status); !status.is_ok()) {
       return status;
     }
@@ -133,14 +214,16 @@ Status ManifestWriter::create_manifests() {
   return {};
 }
 
-// Each call to the store can take a round trip to another region, so a cut needs only two.
+// Each call to the store can take a round trip to another region, so a cut needs only four.
 Result<bool> ManifestWriter::run_step() {
-  if (SteadyClock::now() >= read_time_) {
+  const bool is_read_due = SteadyClock::now() >= read_time_;
+  if (is_read_due) {
     if (Status status = adopt_last_manifest(manifests_.read_new_objects()); !status.is_ok()) {
+      read_time_ = {};
       return status;
     }
   }
-  Result<bool> has_found_segment = read_next_segments();
+  Result<bool> has_found_segment = read_next_segments(is_read_due);
   const Status status = has_found_segment.is_ok() ? create_manifests() : Status();
   return status.is_ok() ? has_found_segment : status;
 }

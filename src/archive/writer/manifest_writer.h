@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "archive/catalog/catalog_pool.h"
+#include "archive/catalog/cut_assembler.h"
 #include "archive/catalog/sequence_follower.h"
 #include "archive/writer/archiver_state.h"
-#include "archive/writer/cut_assembler.h"
 
 namespace tandemkv {
 
@@ -25,8 +25,16 @@ class ManifestWriter {
   struct StreamCursor {
     SegmentId next_segment;
     SteadyClock::time_point check_time = SteadyClock::now();  // It was not missing then.
+    std::uint64_t listed_sequence = 0;                        // The last one at that check.
+    std::optional<SegmentIndex> previous_index;               // Unset if that segment was skipped.
+    SegmentId lost_segment;                                   // No base from before it can serve.
+
+    // Continues at sequence, if that is later.
+    void skip_segments(std::uint64_t sequence);
   };
 
+  // The next adopt_last_manifest decides where the reading continues.
+  void discard_segments();
   // Follows each call of manifests_, and returns its status unless the partitioning has ended. Even
   // a call that fails can have read a manifest, whose cut must not be repeated.
   Status adopt_last_manifest(const Status& status);
@@ -35,8 +43,10 @@ class ManifestWriter {
   // Returns nothing if the segment does not exist yet.
   static Result<std::optional<SegmentIndex>> read_next_segment(ArchiveCatalog& catalog,
                                                                StreamCursor& cursor);
-  // Returns true if it has found any.
-  Result<bool> read_next_segments();
+  Result<bool> has_previous_segments();
+  Status skip_lost_segment(StreamCursor& cursor);
+  // Returns true if the next call should follow at once.
+  Result<bool> read_next_segments(bool is_check_due);
   Status create_manifests();
 
   CatalogPool& pool_;
@@ -45,6 +55,8 @@ class ManifestWriter {
   SequenceFollower<ManifestIndex> manifests_;
   std::vector<StreamCursor> cursors_;  // By part. Empty except in part 1.
   SteadyClock::time_point read_time_;  // From then on, it looks for the manifests of others.
+  std::uint64_t adopted_number_ = 0;
+  bool has_skipped_segment_ = false;  // Since the last manifest.
   CutAssembler assembler_;
   std::vector<std::string> strong_only_fields_;
 };

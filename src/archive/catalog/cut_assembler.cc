@@ -1,4 +1,4 @@
-#include "archive/writer/cut_assembler.h"
+#include "archive/catalog/cut_assembler.h"
 
 #include <algorithm>
 
@@ -46,6 +46,19 @@ std::optional<ManifestIndex> CutAssembler::find_complete_cut() {
   }
   manifest.epoch = next_epoch_;
   return manifest;
+}
+
+Status complete_manifest(ManifestIndex& manifest, const ManifestIndex& previous,
+                         Partitioning partitioning, std::vector<std::string> strong_only_fields) {
+  // A child continues the indexes of its parent.
+  const bool has_gap =
+      !previous.shards.empty() && std::ranges::any_of(manifest.shards, [&](const auto& item) {
+        return item.gapless_index > previous.get_source_shard(item).cut.index + 1;
+      });
+  manifest.strong_only_fields = std::move(strong_only_fields);
+  manifest.partitioning = partitioning;
+  manifest.gap_count = previous.gap_count + (has_gap ? 1 : 0);
+  return check_manifest(manifest);
 }
 
 }  // namespace tandemkv

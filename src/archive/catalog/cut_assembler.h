@@ -24,4 +24,8 @@ class CutAssembler {
   Epoch next_epoch_ = Epoch::None;  // No earlier cut will be returned.
 };
 
+// Sets the other fields of a complete cut, whose manifest follows previous, and checks it.
+Status complete_manifest(ManifestIndex& manifest, const ManifestIndex& previous,
+                         Partitioning partitioning, std::vector<std::string> strong_only_fields);
+
 }  // namespace tandemkv
