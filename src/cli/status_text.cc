@@ -81,7 +81,9 @@ std::string format_summary(const ClusterStatus& status) {
   const auto is_saturated = [](const NodeStatus& node) { return !node.load_problem.empty(); };
   const char* healthy_name =
       std::ranges::any_of(status.nodes, is_saturated) ? "OVERLOADED" : "healthy";
-  const char* fault_name = available_count < status.shards.size() ? "UNAVAILABLE" : "DEGRADED";
+  const char* fault_name = status.fenced_shard_count > 0            ? "FENCED"
+                           : available_count < status.shards.size() ? "UNAVAILABLE"
+                                                                    : "DEGRADED";
   return fmt::format(
       "Cluster  {}, map version {}, id {}\nNodes    {} of {} up, each leading {} to {} shards\n"
       "Shards   {} of {} available\nLag      {} pending entries, slowest follower {} behind\n",

@@ -7,6 +7,7 @@
 #include "common/cluster_id.h"
 #include "common/config_file.h"
 #include "common/keys.h"
+#include "wire/refusal_reason.h"
 
 namespace tandemkv {
 
@@ -20,7 +21,9 @@ CLI::Validator make_nonempty_validator() {
   return {[](const std::string& text) { return text.empty() ? "must not be empty" : ""; }, ""};
 }
 
-Result<Client> open_tool_client(const ConnectionOptions& connection) {
+namespace {
+
+Result<Client> open_client_of_any_role(const ConnectionOptions& connection) {
   ClientOptions options{.use_io_thread = false,
                         .use_witnesses = false,
                         .credentials_directory = connection.credentials_directory,
@@ -37,6 +40,24 @@ Result<Client> open_tool_client(const ConnectionOptions& connection) {
   options.credentials_directory = std::filesystem::path(config->credentials_directory) / "operator";
   Result<Client> operator_client = Client::open_cluster(connection.config_path, options);
   return operator_client.is_ok() ? std::move(operator_client) : std::move(client);
+}
+
+}  // namespace
+
+Result<Client> open_tool_client(const ConnectionOptions& connection) {
+  Result<Client> client = open_client_of_any_role(connection);
+  if (!client.is_ok()) {
+    return client;
+  }
+  // The tools would repeat this refusal silently, until their long timeouts.
+  const Reply reply =
+      client->open_session().execute_request(Request(Consistency::Strong)
+                                                 .get_field("role-probe", "role")
+                                                 .set_timeout(std::chrono::seconds(1)));
+  const std::string_view refusal_name = get_refusal_text(RefusalReason::NotPrimary).name;
+  return reply.status.message.find(refusal_name) == std::string::npos
+             ? std::move(client)
+             : Result<Client>(reply.status);
 }
 
 Result<ClusterCut> open_cluster_cut(AdminClient& admin, const TransferOptions& options,

@@ -12,7 +12,9 @@ from cluster_fixtures import run_cluster
 
 @pytest.fixture
 def primary(request):
-    with run_cluster("--nodes=3", "--shards=4", *getattr(request, "param", [])) as cluster:
+    options = getattr(request, "param", [])
+    with run_cluster(*["--nodes=3"] * ("--nodes=1" not in options), "--shards=4",
+                     *options) as cluster:
         yield cluster
 
 

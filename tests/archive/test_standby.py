@@ -309,3 +309,15 @@ def test_follows_through_an_erasure_and_stops_before_a_gap(primary, standby, arc
     assert primary.run_client_command("get", "player", "name") == "after\n"
     promote_standby(archive, standby)
     assert [json.loads(line)["fields"] for line in export_cluster(standby)] == [{"name": "before"}]
+
+
+def test_status_and_tools_name_a_fence(primary, archive):
+    primary.run_client_command("standby", "fence")
+    result = archive.run_command("status", "--check", "--config", primary.config_path,
+                                 is_expected_to_fail=True)
+    assert "FENCED" in result.stdout
+    assert json.loads(primary.run_client_command("status", "--json"))["fenced_shard_count"] == 4
+    for command in ("scan", "delete-prefix"):
+        assert "not_primary" in archive.get_error(command, "a", "--config", primary.config_path)
+    primary.run_client_command("standby", "unfence")
+    assert json.loads(primary.run_client_command("status", "--json"))["fenced_shard_count"] == 0

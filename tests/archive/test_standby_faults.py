@@ -262,8 +262,10 @@ def test_a_promotion_takes_shards_that_changed_since_it_read_them(archive, tmp_p
         assert applier.wait(60) == 0
 
 
+@pytest.mark.parametrize("primary", [["--nodes=1"]], indirect=True)
 def test_two_appliers_of_one_part_pass_a_backlog(primary, archive):
-    with run_cluster("--nodes=1", "--shards=40") as standby:
+    with run_cluster("--nodes=1", "--shards=40", "--set=settings.history_bytes=16MiB",
+                     "--set=settings.checkpoint_wal_bytes=128MiB") as standby:
         def has_reached_cut():
             numbers = re.findall(r"^40 shards: .*cut:(\d+)",
                                  standby.run_client_command("standby", "status"))
@@ -274,12 +276,36 @@ def test_two_appliers_of_one_part_pass_a_backlog(primary, archive):
         wait_for_condition(lambda: "the standby follows" in archive.log_path.read_text())
         stop_process(applier)
         with open_session(primary) as session:
-            for number in range(800):
+            for number in range(2000):
                 session.execute_request(
                     Request().set_field(f"player:{number % 200}", "save", f"{number:0200000}"))
         cut = archive.wait_for_new_cut()
-        for _ in range(3):
+        for _ in range(2):
             archive.start_applier(standby)
         wait_for_condition(has_reached_cut, timeout_seconds=120)
         promote_standby(archive, standby, "--planned")
         assert export_cluster(standby) == export_cluster(primary)
+
+
+def test_no_part_passes_a_cut_whose_segment_another_part_lacks(primary, archive):
+    """With equal shard counts, each applier needs the segments of only one archiver."""
+    def start_parts(start_part):
+        for number in (1, 2):
+            start_part(f"--part={number}/2")
+
+    with run_cluster("--nodes=1", "--shards=4") as standby:
+        primary.run_client_command("set", "early", "field", "1")
+        start_parts(archive.start_archiver)
+        start_parts(lambda part: archive.start_applier(standby, part))
+        wait_for_condition(lambda: archive.log_path.read_text().count("the standby follows") == 2)
+        archive.kill_archivers()
+        start_parts(archive.start_archiver)
+        archive.wait_for_new_cut()
+        segment_path = max(max(archive.path.glob("segments/*")).glob("*/*"))
+        archive.wait_for_new_cut()
+        archive.kill_archivers()
+        segment_path.unlink()
+        archive.start_applier(standby, "--part=1/2")
+        wait_for_condition(lambda: "is missing from the archive" in archive.log_path.read_text())
+        promote_standby(archive, standby, "--primary-is-down")
+        assert standby.run_client_command("get", "early", "field") == "1\n"

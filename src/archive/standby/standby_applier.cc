@@ -125,6 +125,39 @@ Result<bool> StandbyApplier::start_reload(const StandbyShards::Selection& shards
   return status.is_ok() ? Result(true) : status;
 }
 
+// No cut could be promoted once this part had passed one at which another must stop. So it reads
+// the indexes of all segments from cut first_number to manifest, whichever shards they have.
+Status StandbyApplier::check_all_segments(std::uint64_t first_number, const Manifest& manifest) {
+  CatalogPool& pool = standby_.get_pool();
+  const auto get_last_sequences = [](const Manifest& cut) {
+    std::map<SegmentStream, std::uint64_t> sequences;
+    for (const ManifestIndex::Shard& item : cut.index.shards) {
+      sequences[item.segment.stream] =
+          std::max(sequences[item.segment.stream], item.segment.sequence);
+    }
+    return sequences;
+  };
+  if (checked_sequences_.empty()) {
+    const Result<Manifest> first = read_manifest(pool.get_catalog(), first_number);
+    checked_sequences_ = get_last_sequences(first.is_ok() ? *first : manifest);
+  }
+  std::map<SegmentStream, std::uint64_t> sequences = get_last_sequences(manifest);
+  std::vector<SegmentId> segments;
+  for (const auto& [stream, last_sequence] : sequences) {
+    for (SegmentId id{stream, checked_sequences_[stream]}; id.sequence++ < last_sequence;) {
+      segments.push_back(id);
+    }
+  }
+  Status status = pool.process_items(segments.size(), [&](std::size_t job, std::size_t index) {
+    return pool.get_catalog(job)
+        .read_object<SegmentIndex>(make_segment_name(segments[index]))
+        .get_status();
+  });
+  // After an error, the next call starts at the shards' cut again, which a reload may have changed.
+  checked_sequences_ = status.is_ok() ? std::move(sequences) : decltype(sequences)();
+  return status;
+}
+
 Result<bool> StandbyApplier::apply_next_cuts() {
   const auto get_first_cursor = [](const StandbyShards::Selection& shards) -> const StandbyCursor& {
     return (*std::ranges::min_element(
@@ -161,8 +194,11 @@ Result<bool> StandbyApplier::apply_next_cuts() {
       }
     };
     // No later cut needs a manifest that is pruned or damaged.
+    const Manifest& manifest = next.is_ok() ? *next : *reachable;
+    const Status status = part_.count > 1 ? check_all_segments(first_number, manifest) : Status();
     const Result<std::size_t> byte_count =
-        check_and_apply_logs(standby_, shards, next.is_ok() ? *next : *reachable, report_long_step);
+        status.is_ok() ? check_and_apply_logs(standby_, shards, manifest, report_long_step)
+                       : status;
     if (!byte_count.is_ok()) {
       return byte_count.get_status();
     }

@@ -42,6 +42,7 @@ class StandbyApplier {
   Result<bool> apply_next_cuts();
   Result<StandbyShards::Selection> select_shards_to_reload();
   Result<bool> start_reload(const StandbyShards::Selection& shards, std::string_view cause);
+  Status check_all_segments(std::uint64_t first_number, const Manifest& manifest);
   void record_conflicts();
   StandbyShards::Selection select_uncontested_shards(StandbyStage stage);
   Status check_empty_shards(const StandbyShards::Selection& shards);
@@ -54,6 +55,7 @@ class StandbyApplier {
   const ProgressHandler report_progress_;
   SequenceFollower<ManifestIndex> manifests_;
   std::chrono::steady_clock::time_point read_time_;  // From then on, standby_ is read again.
+  std::map<SegmentStream, std::uint64_t> checked_sequences_;  // Of check_all_segments.
   std::map<ShardId, ContestedShard> contested_shards_;
   std::uint64_t step_cut_count_ = 64;  // It adapts, so that the effects of a step fit in memory.
   std::atomic<bool> is_finished_ = false;

@@ -122,6 +122,12 @@ class Promotion {
 
   Status read_claim() {
     const auto promotion = catalog_.find_object<PromotionIndex>(std::string(promotion_name));
+    if (const Status& error = promotion.get_status(); error.code == ErrorCode::IoError) {
+      return make_error(error.code,
+                        "{}; if it stays so, the archivers fence the primary, and only --drill can "
+                        "promote this standby",
+                        error.message);
+    }
     if (!promotion.is_ok() || !*promotion) {
       return promotion.get_status();
     }

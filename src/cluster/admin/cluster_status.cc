@@ -417,7 +417,10 @@ ClusterStatus merge_reports(ClusterMap map, const NodeReports& reports) {
     if (ShardStatus& item = status.shards.back(); item.problem.empty()) {
       item.problem = domains.describe_concentration(item.voters);
     }
-    status.is_healthy &= status.shards.back().problem.empty();
+    const auto leader = replicas[shard].find(status.shards.back().leader);
+    const bool is_fenced = leader != replicas[shard].end() && leader->second->is_fenced;
+    status.fenced_shard_count += is_fenced ? 1 : 0;
+    status.is_healthy &= status.shards.back().problem.empty() && !is_fenced;
   }
   const auto metadata_shard = status.shards.begin() + to_integer(map.get_metadata_shard());
   status.metadata_shard = std::move(*metadata_shard);

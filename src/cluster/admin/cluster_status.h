@@ -75,8 +75,8 @@ struct SplitStatus {
 };
 
 struct ClusterStatus {
-  // No shard or clock has a problem, every node that is not evacuated is up, and the cluster
-  // version is the highest that the running nodes permit.
+  // No shard is fenced, no shard or clock has a problem, every node that is not evacuated is up,
+  // and the cluster version is the highest that the running nodes permit.
   bool is_healthy = false;
   ClusterId cluster_id = ClusterId::None;
   // N5: the nodes from which some node still accepts a data directory of version 0.1.0.
@@ -92,7 +92,8 @@ struct ClusterStatus {
   std::vector<Evacuation> evacuations;
   std::vector<ReplicaMove> moves;
   std::uint64_t waiting_move_count = 0;
-  std::vector<SplitStatus> splits;  // At most one.
+  std::uint64_t fenced_shard_count = 0;  // CB14: their leaders refuse all clients.
+  std::vector<SplitStatus> splits;       // At most one.
   ClusterMap map;  // With the child of its intent, if a node has that. Not in the JSON form.
 
   // Precondition: shard is a data shard or the metadata shard.
@@ -117,7 +118,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardStatus, shard, is_available, leader, ter
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SplitStatus, shard, first_hash, is_cancelled, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, is_healthy, cluster_id, legacy_nodes, map_version,
                                    nodes, shards, metadata_shard, hot_keys, evacuations, moves,
-                                   waiting_move_count, cluster_version, outdated_nodes, splits)
+                                   waiting_move_count, cluster_version, outdated_nodes, splits,
+                                   fenced_shard_count)
 
 // False if the shard refuses or cannot commit writes. leader is the report of its leader.
 bool is_shard_available(const ReplicaReport& leader);

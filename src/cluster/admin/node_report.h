@@ -54,6 +54,7 @@ struct ReplicaReport {
   bool has_unlogged_settings = false;
   std::uint64_t request_rate = 0;  // Per second.
   std::uint64_t stored_bytes = 0;
+  bool is_fenced = false;  // CB14
 };
 
 struct HotKey {
@@ -122,7 +123,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     ReplicaReport, shard, term, leader, is_serving, trust, commit_index, last_index, last_term,
     view_index, voters, stored_indexes, followers, waiting_request_count, condition, scrub_time_ms,
     hash_mismatch, is_suspended, has_log_conflict, is_exclusion_revocable, is_vouch_pending,
-    unreplayed_count, has_unlogged_settings, request_rate, stored_bytes)
+    unreplayed_count, has_unlogged_settings, request_rate, stored_bytes, is_fenced)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HotKey, key, shard, requests_per_second, busy_us_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, legacy_nodes, process, map_version, replica_count, leader_count, leaderless_count,

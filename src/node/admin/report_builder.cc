@@ -89,6 +89,7 @@ ReplicaReport build_replica_report(const Node& node, Replica& replica) {
     report.unreplayed_count = leader->get_unreplayed_count();
     report.has_unlogged_settings =
         leader->has_unlogged_settings(replica.get_state().get_committed());
+    report.is_fenced = leader->get_latest().get_role().role == ShardRole::Fenced;
     report.is_serving = replica.get_raft_leader()->is_serving();
     report.waiting_request_count = leader->get_waiting_count();
     report.request_rate = node.get_worker().get_balancer().get_request_rate(replica.get_shard());
