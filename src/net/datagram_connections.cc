@@ -69,7 +69,7 @@ ConnectionId DatagramConnections::open_connection(const std::string& address, No
       });
 }
 
-// A ticket precedes the node's first frame. A node of 0.3.3, or one without X25519, issues none.
+// A ticket precedes the node's first frame. A node without X25519 issues none.
 bool DatagramConnections::is_ticket_expected() const {
   const TcpConnection* const connection = connections_.find_connection(ticket_connection_);
   return loop_.get_time() < ticket_deadline_ && connection != nullptr &&

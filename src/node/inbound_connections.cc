@@ -212,7 +212,6 @@ bool InboundConnections::handle_hello(ConnectionId connection, Connection& state
   }
   state.has_hello = true;
   state.max_cluster_version = hello.max_cluster_version;
-  worker_.get_client_versions().set_version(connection, hello.max_cluster_version);
   state.cluster_id = hello.cluster_id;
   state.peer = hello.sender;
   transport_.set_frame_limit(

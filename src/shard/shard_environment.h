@@ -10,7 +10,6 @@
 #include "shard/admission/fair_queue.h"
 #include "shard/admission/work_scheduler.h"
 #include "shard/counters.h"
-#include "shard/request/client_versions.h"
 #include "shard/request/commit_notices.h"
 #include "shard/shard_info_sender.h"
 #include "shard/shard_services.h"
@@ -45,7 +44,6 @@ struct ShardEnvironment : RaftEnvironment {
   ClientCore& client;  // For requests to other shards (T4).
   const ShardInfoSender& info_sender;
   CommitNotices& commit_notices;
-  const ClientVersions& client_versions;
   MemoryBudget& memory_budget;
   AdmissionControl& admission;
   CacheAccount& cache_account;

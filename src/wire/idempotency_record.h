@@ -40,7 +40,7 @@ struct PartOutcome {
   }
 };
 
-// As the `integer` of StoreOutcome: a failure has no effect. A leader of release 0.3.3 ignores it.
+// As the `integer` of StoreOutcome: a failure has no effect.
 inline constexpr std::int64_t success_only_mode = 1;
 // From cluster version 5 on, that `integer` also has this times the bytes of the other shards'
 // results, if `value` omits them for their size. The part then fails unless an operation of it

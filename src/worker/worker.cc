@@ -41,7 +41,6 @@ Worker::Worker(const WorkerEnvironment& environment)
                    environment.client,
                    info_sender_,
                    commit_notices_,
-                   client_versions_,
                    memory_budget_,
                    admission_,
                    cache_account_,

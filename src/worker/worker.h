@@ -55,7 +55,6 @@ class Worker {
   }
 
   void add_connection(ConnectionId connection) { commit_notices_.add_connection(connection); }
-  ClientVersions& get_client_versions() { return client_versions_; }
   void remove_connection(ConnectionId connection) { commit_notices_.remove_connection(connection); }
   // These two return false if the input is malformed.
   bool add_request(ConnectionId connection, Rights rights, std::string_view encoded_request) {
@@ -133,7 +132,6 @@ class Worker {
   FlushSchedule flush_schedule_;
   ShardInfoSender info_sender_;
   CommitNotices commit_notices_;
-  ClientVersions client_versions_;
   CheckpointSignals checkpoint_signals_;
   FairQueue fair_queue_;
   AdmissionControl admission_;

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A cluster of an earlier release that was killed under load opens whole, and upgrades.
 
-Promise (docs/upgrade.md): 0.3.3 is upgraded one node at a time, and earlier releases by a restart
+Promise (docs/upgrade.md): 0.4.0 is upgraded one node at a time, and earlier releases by a restart
 of the whole cluster. A first start may be interrupted. No acknowledged strong write is lost, and
 the backups of all releases restore.
 Steps: run versioned_load.py with the old client on old nodes, take an old backup under that load,
@@ -16,7 +16,7 @@ Expected: every account has its acknowledged version or the next, and the replic
 
 Usage: upgrade_after_kill_under_load.py [SCENARIO...] [--control]
 RELEASE_DIRECTORY names a built checkout of 0.1.0, and PREVIOUS_RELEASE_DIRECTORY one of 0.2.0.
-ROLLING_RELEASE_DIRECTORY names one of 0.3.3.
+ROLLING_RELEASE_DIRECTORY names one of 0.4.0.
 LOAD_SECONDS (8) is the duration of each phase of load, and ACCOUNT_COUNT (300) sets the data size.
 --control: the old nodes and clients are this build too.
 """

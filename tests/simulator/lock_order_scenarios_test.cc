@@ -73,7 +73,8 @@ class LockOrderScenario : public ScenarioTest {
     });
   }
 
-  // The trades name opposite deciders, and old_session's client is of release 0.3.3.
+  // The trades name opposite deciders, and old_session's client sends no start time, like one of
+  // 0.4.0 before its first ShardInfo.
   void expect_older_to_win_deadlock(const TestSession& old_session) {
     const auto abort_count = count_aborts(older_);
     const FilterId filter = filter_messages<ClientRequest>(

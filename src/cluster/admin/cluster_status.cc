@@ -443,13 +443,9 @@ Result<ClusterStatus> fetch_cluster_status(AdminClient& admin, Duration timeout)
     std::erase_if(reports, [](const auto& item) { return has_timed_out(item.second); });
     add_reports(admin, slow_node_timeout, reports);
   }
-  // A node of the previous release omits the parts of the map that it does not know.
-  const auto get_rank = [](const NodeReport& report) {
-    return std::tuple(report.map_version, report.process.feature_level);
-  };
   const auto newest = std::ranges::max_element(reports, [&](auto& left, auto& right) {
     return right.second.is_ok() &&
-           (!left.second.is_ok() || get_rank(*left.second) < get_rank(*right.second));
+           (!left.second.is_ok() || left.second->map_version < right.second->map_version);
   });
   if (const Status& error = newest->second.get_status(); !error.is_ok()) {
     return make_error(error.code, "no node answers; {}", error.message);

@@ -45,7 +45,6 @@ inline void to_json(nlohmann::json& json, const MapChange& change) {
           {"assignments", change.assignments},
           {"first_hash", change.first_hash}};
 }
-// The previous release sends no first_hash.
 inline void from_json(const nlohmann::json& json, MapChange& change) {
   change = {.kind = json.at("kind"),
             .node = json.at("node"),
@@ -55,7 +54,7 @@ inline void from_json(const nlohmann::json& json, MapChange& change) {
             .allows_reduced_tolerance = json.at("allows_reduced_tolerance"),
             .cluster_id = json.at("cluster_id"),
             .assignments = json.at("assignments"),
-            .first_hash = json.value("first_hash", KeyHash{0})};
+            .first_hash = json.at("first_hash")};
 }
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IdentityReport, cluster_id, disk_id, placement_hash,
                                                 legacy_nodes, max_cluster_version, start_id)
