@@ -20,10 +20,12 @@ requires_history = [pytest.mark.usefixtures("build_previous_release"), pytest.ma
 
 
 @contextlib.contextmanager
-def create_old_cluster(shard_count):
+def create_old_cluster(shard_count, *assignments):
     """Its later commands use the new program."""
     with prepare_cluster(shard_count=shard_count) as cluster:
-        cluster.add_setting('checkpoint_interval = "1s"\nretained_log_bytes = "64KiB"')
+        for assignment in ('checkpoint_interval = "1s"', 'retained_log_bytes = "64KiB"',
+                           *assignments):
+            cluster.add_setting(assignment)
         cluster.program = OLD_PROGRAM
         cluster.create_cluster(1, 2, 3)
         cluster.program = NEW_PROGRAM

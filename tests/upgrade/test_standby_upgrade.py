@@ -13,6 +13,9 @@ from tandemkv import Client
 
 pytestmark = requires_history
 
+# No node fails. A failover after a stall of the machine could lose a causal write.
+FAILURE_TIMEOUT = 'failure_timeout = "3s"'
+
 
 @contextlib.contextmanager
 def use_program(program, cluster):
@@ -27,8 +30,8 @@ def test_upgrades_under_load_and_switches_over(last_program, tmp_path):
     environments = {
         "old": make_client_environment(RELEASE_DIRECTORY, RELEASE_DIRECTORY / "build"),
         "new": make_client_environment(SOURCE_DIRECTORY, BIN_DIRECTORY.parent)}
-    with (create_old_cluster(shard_count=3) as primary,
-          create_old_cluster(shard_count=2) as standby,
+    with (create_old_cluster(3, FAILURE_TIMEOUT) as primary,
+          create_old_cluster(2, FAILURE_TIMEOUT) as standby,
           Archive(primary, tmp_path) as archive, contextlib.ExitStack() as stack):
         loads = [stack.enter_context(LoadProcess(
             environment, primary.config_path,
