@@ -89,4 +89,5 @@ Clients and commands refuse a node whose map is below 4, so `node check-stop`, t
 - **Reports.** A metadata leader of 0.4.0 takes a version report from the inbox for its own version, and clears the list. So a node writes its report itself.
 - **Stored conflicts.** A conflict that 0.3.3 has found has no log entry. The code that honours and logs it stays, and its scenarios now inject that state.
 - **Cost.** A follower refuses an entry without a checksum that a leader of 0.4.0 still has from version 3, so an empty disk can wait for that leader's upgrade. Accepting it would bring back the [phantom entries](../bugs/damage/phantom-entry-in-known-run.md).
+- **Against the procedure.** In one run with real programs of 0.3.3, clients and commands of each release refused the other's nodes by name. A node of 0.3.3 that kept running beside two new ones logged the refusal of its links, and then aborted, since the new leader still sends on its own connection. With the new release, it returned with equal replicas.
 - **Wrong guess.** `client_expiry_seconds` was first withheld from old clients, but they ignore fields at the end of a message.
