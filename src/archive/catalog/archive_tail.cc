@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "archive/catalog/cut_assembler.h"
-#include "archive/catalog/manifest_search.h"
 
 namespace tandemkv {
 namespace {
@@ -47,15 +46,14 @@ Result<std::map<SegmentStream, std::uint64_t>> list_later_streams(ArchiveCatalog
 
 }  // namespace
 
-Result<ArchiveTail> read_archive_tail(ArchiveCatalog& catalog) {
-  const Result<Manifest> last = read_last_manifest(catalog);
-  const auto streams = last.is_ok() ? list_later_streams(catalog, last->index) : last.get_status();
+Result<ArchiveTail> read_tail_after(ArchiveCatalog& catalog, const Manifest& last) {
+  const auto streams = list_later_streams(catalog, last.index);
   if (!streams.is_ok()) {
     return streams.get_status();
   }
-  ArchiveTail tail{.cuts = {*last}};
-  for (const ManifestIndex::Shard& item : last->index.shards) {
-    tail.log_ends[item.shard] = {item, last->index.strong_only_fields};
+  ArchiveTail tail{.cuts = {last}};
+  for (const ManifestIndex::Shard& item : last.index.shards) {
+    tail.log_ends[item.shard] = {item, last.index.strong_only_fields};
   }
   std::optional<Partitioning> partitioning;
   CutAssembler assembler;
@@ -64,7 +62,7 @@ Result<ArchiveTail> read_archive_tail(ArchiveCatalog& catalog) {
       assembler = {};
       assembler.skip_manifest(tail.cuts.back().index);
     }
-    for (SegmentId id{stream, std::max<std::uint64_t>(last->index.find_sequences(stream).first, 1)};
+    for (SegmentId id{stream, std::max<std::uint64_t>(last.index.find_sequences(stream).first, 1)};
          id.sequence <= last_sequence; ++id.sequence) {
       const auto segment = catalog.read_object<SegmentIndex>(make_segment_name(id));
       if (!segment.is_ok()) {

@@ -28,7 +28,6 @@ struct ArchiveTail {
   [[nodiscard]] Manifest make_incomplete_manifest() const;
 };
 
-// Fails if the archive has no manifest.
-Result<ArchiveTail> read_archive_tail(ArchiveCatalog& catalog);
+Result<ArchiveTail> read_tail_after(ArchiveCatalog& catalog, const Manifest& last);
 
 }  // namespace tandemkv

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "archive/catalog/archive_tail.h"
 #include "common/check.h"
 #include "common/keys.h"
 
@@ -108,6 +107,11 @@ Result<Manifest> read_last_manifest(ArchiveCatalog& catalog) {
   return manifest.is_ok() && manifest->number == 0 ? make_no_cut_error() : manifest;
 }
 
+Result<ArchiveTail> read_archive_tail(ArchiveCatalog& catalog) {
+  const Result<Manifest> last = read_last_manifest(catalog);
+  return last.is_ok() ? read_tail_after(catalog, *last) : last.get_status();
+}
+
 Result<Manifest> read_retained_manifest(ArchiveCatalog& catalog, std::uint64_t number) {
   auto object = catalog.read_object<ManifestIndex>(make_numbered_name(manifest_directory, number));
   if (object.is_ok()) {
@@ -159,7 +163,7 @@ Result<Manifest> select_manifest(ArchiveCatalog& catalog, const CutSelector& sel
                                  ? *selector.time_ms > last->index.get_latest_time_ms()
                                  : selector.manifest_number.value_or(UINT64_MAX) > last->number;
   const Result<ArchiveTail> tail =
-      is_after_last ? read_archive_tail(catalog) : ArchiveTail{{*last}};
+      is_after_last ? read_tail_after(catalog, *last) : ArchiveTail{{*last}};
   if (!tail.is_ok()) {
     return tail.get_status();
   }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "archive/catalog/archive_catalog.h"
+#include "archive/catalog/archive_tail.h"
 
 namespace tandemkv {
 
@@ -27,9 +28,10 @@ std::string format_archive_time(std::int64_t time_ms);
 // Returns the time that selects manifest, and its number.
 std::string describe_manifest(const Manifest& manifest);
 
-// These two fail if there is none.
+// These three fail if there is none.
 Result<Manifest> read_first_manifest(ArchiveCatalog& catalog);
 Result<Manifest> read_last_manifest(ArchiveCatalog& catalog);
+Result<ArchiveTail> read_archive_tail(ArchiveCatalog& catalog);
 // The number of the result is 0 if that manifest has been pruned. It is an error if it is missing.
 Result<Manifest> read_retained_manifest(ArchiveCatalog& catalog, std::uint64_t number);
 // The same among last_cuts, which is ArchiveTail::cuts, and the manifests before them. The number
