@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "runtime/file_descriptor.h"
 #include "tests/archive/s3_environment.h"
 #include "tests/support/process.h"
+#include "tests/support/temporary_directory.h"
 
 namespace tandemkv {
 namespace {
@@ -149,6 +151,25 @@ TEST_F(S3ReplyTest, SignsTheConditionAndTheSessionTokenAndSendsNoSecret) {
                              HasSubstr("x-amz-security-token: token\r\n"),
                              testing::ContainsRegex("SignedHeaders=.*if-none-match.*-token,"),
                              testing::Not(HasSubstr(test_secret_access_key))));
+}
+
+TEST_F(S3ReplyTest, SignsEachRequestWithThePresentCredentialsOfTheFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "credentials";
+  ::unsetenv("AWS_ACCESS_KEY_ID");
+  ::unsetenv("AWS_PROFILE");
+  ::setenv("AWS_SHARED_CREDENTIALS_FILE", path.c_str(), 1);
+  const auto store = open_object_store("s3://bucket");
+  ::unsetenv("AWS_SHARED_CREDENTIALS_FILE");
+  ASSERT_EQ(store.get_status().message, "");
+  set_reply(204);
+  EXPECT_THAT((*store)->delete_object("a").message, HasSubstr(path.native()));
+  for (const std::string token : {"first==", "second=="}) {
+    std::ofstream(path) << "[default]\naws_access_key_id = key\naws_secret_access_key=secret\r\n"
+                        << "aws_session_token = " << token << "\n[other]\naws_session_token = x\n";
+    EXPECT_EQ((*store)->delete_object("a").message, "");
+    EXPECT_THAT(get_last_request(), HasSubstr("x-amz-security-token: " + token + "\r\n"));
+  }
 }
 
 TEST_F(S3ReplyTest, RefusesBadUrlsAndVariables) {

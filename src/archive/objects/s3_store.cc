@@ -176,12 +176,20 @@ Status S3Store::execute_deletion(std::string_view name) {
 }
 
 Result<S3Store::HttpReply> S3Store::send_request(HttpRequest request) {
+  const Result<S3Credentials> credentials =
+      options_.credentials_path.empty()
+          ? options_.credentials
+          : read_credentials_file(options_.credentials_path, options_.profile);
+  if (!credentials.is_ok()) {
+    // Another program may be replacing the file.
+    return Status{ErrorCode::Unavailable, credentials.get_status().message};
+  }
   const std::string url =
       fmt::format("{}/{}/{}{}{}", options_.endpoint_url, bucket_,
                   request.name.empty() ? "" : prefix_, request.name, request.query);
   request.headers.push_back("x-amz-content-sha256: " + format_sha256(request.body.value_or("")));
-  if (!options_.session_token.empty()) {
-    request.headers.push_back("x-amz-security-token: " + options_.session_token);
+  if (!credentials->session_token.empty()) {
+    request.headers.push_back("x-amz-security-token: " + credentials->session_token);
   }
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(nullptr, curl_slist_free_all);
   for (const std::string& header : request.headers) {
@@ -194,8 +202,8 @@ Result<S3Store::HttpReply> S3Store::send_request(HttpRequest request) {
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method);
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + options_.region + ":s3").c_str());
-  curl_easy_setopt(handle, CURLOPT_USERNAME, options_.access_key_id.c_str());
-  curl_easy_setopt(handle, CURLOPT_PASSWORD, options_.secret_access_key.c_str());
+  curl_easy_setopt(handle, CURLOPT_USERNAME, credentials->access_key_id.c_str());
+  curl_easy_setopt(handle, CURLOPT_PASSWORD, credentials->secret_access_key.c_str());
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, stall_timeout_seconds);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, stall_timeout_seconds);

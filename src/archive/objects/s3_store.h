@@ -5,15 +5,17 @@
 #include <vector>
 
 #include "archive/objects/object_store.h"
+#include "archive/objects/s3_credentials.h"
 
 namespace tandemkv {
 
 struct S3Options {
   std::string endpoint_url;  // http://HOST[:PORT] or https://HOST[:PORT].
   std::string region;
-  std::string access_key_id;
-  std::string secret_access_key;
-  std::string session_token;   // Empty unless the credentials are temporary.
+  S3Credentials credentials;
+  // Unless empty, each request reads the credentials from there, so a process outlives a token.
+  std::string credentials_path;
+  std::string profile = "default";
   std::string ca_bundle_path;  // Empty for the system's certificate authorities.
 };
 

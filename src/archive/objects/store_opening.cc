@@ -16,14 +16,29 @@ namespace {
 // No message has the value of a variable, since that can be a secret.
 Result<S3Options> read_s3_options() {
   S3Options options;
-  for (const auto& [name, value] : {std::pair{"AWS_ENDPOINT_URL", &options.endpoint_url},
-                                    {"AWS_REGION", &options.region},
-                                    {"AWS_ACCESS_KEY_ID", &options.access_key_id},
-                                    {"AWS_SECRET_ACCESS_KEY", &options.secret_access_key},
-                                    {"AWS_SESSION_TOKEN", &options.session_token}}) {
+  for (const auto& [name, value] : {std::pair{"AWS_CA_BUNDLE", &options.ca_bundle_path},
+                                    {"AWS_SHARED_CREDENTIALS_FILE", &options.credentials_path},
+                                    {"AWS_PROFILE", &options.profile}}) {
+    if (const char* const text = std::getenv(name); text != nullptr && *text != '\0') {
+      *value = text;
+    }
+  }
+  // As in Amazon's programs, the variables take precedence.
+  if (const char* const key = std::getenv("AWS_ACCESS_KEY_ID"); key != nullptr && *key != '\0') {
+    options.credentials_path.clear();
+  }
+  for (const auto& [name, value] :
+       {std::pair{"AWS_ENDPOINT_URL", &options.endpoint_url},
+        {"AWS_REGION", &options.region},
+        {"AWS_ACCESS_KEY_ID", &options.credentials.access_key_id},
+        {"AWS_SECRET_ACCESS_KEY", &options.credentials.secret_access_key},
+        {"AWS_SESSION_TOKEN", &options.credentials.session_token}}) {
     const char* const text = std::getenv(name);
     *value = text != nullptr ? text : "";
-    if (value->empty() && value != &options.session_token) {
+    const bool is_required =
+        value == &options.endpoint_url || value == &options.region ||
+        (options.credentials_path.empty() && value != &options.credentials.session_token);
+    if (value->empty() && is_required) {
       return make_error(ErrorCode::InvalidArgument,
                         "an s3:// URL needs the environment variable {}", name);
     }
@@ -31,9 +46,6 @@ Result<S3Options> read_s3_options() {
       return make_error(ErrorCode::InvalidArgument,
                         "{} has a space, a line ending or another unprintable character", name);
     }
-  }
-  if (const char* const path = std::getenv("AWS_CA_BUNDLE")) {
-    options.ca_bundle_path = path;
   }
   std::string& endpoint = options.endpoint_url;
   if (endpoint.ends_with('/')) {
