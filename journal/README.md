@@ -113,6 +113,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [backup-cut](operations/backup-cut.md): A consistent cut for backups
 - [backup-at-size](operations/backup-at-size.md): Parallel, compressed backups that yield to players
 - [continuous-backup](operations/continuous-backup.md): The archive, and restores to any second
+- [archive-lost-objects](operations/archive-lost-objects.md): An archiver that does not trust its store
 - [standby](operations/standby.md): A second cluster that follows the archive, its promotion, and fencing
 - [key-scans](operations/key-scans.md): Key scans for clients
 - [monitoring](operations/monitoring.md): Alerts and operator checks

@@ -10,4 +10,4 @@ Found by model-labelled testers. Script: `wrong_command_clock_keeps_erased_value
 
 **Cost.** One more marker for each shard. The archivers must be upgraded before the command.
 
-**Test.** `test_renewal_erases_what_the_archiver_has_yet_to_read`.
+**Test.** The script, in `regressions.txt`, and `test_renewal_erases_what_the_archiver_has_yet_to_read`.
