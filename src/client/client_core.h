@@ -41,7 +41,7 @@ class ClientCore {
   // settings_version_bound is 0, it fails with Unavailable if the stored settings have reached it.
   // is_from_reader says that the request is that of a gateway's client with reader credentials.
   // With is_unlocked_read, a request without a mutation is one strong read per shard, to which the
-  // size limits apply. A causal one is still a transaction if a split has separated its keys (SP8).
+  // size limits apply. A causal one is still validated if a split has separated its keys (SP8).
   void submit_bounded_request(SessionId session, RequestNumber number, Request request,
                               std::uint64_t settings_version_bound, ReplyCallback callback,
                               bool is_from_reader = false, bool is_unlocked_read = false);

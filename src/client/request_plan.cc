@@ -230,7 +230,12 @@ Status RequestPlanner::assign_shards(const Request& request, std::optional<Shard
     plan.kind = RequestKind::StrongWrite;  // It was valid before the split, and stays atomic.
   } else if (has_many_shards && !is_preview(operations_) && has_split_separated_keys()) {
     COVER_BRANCH("SP8_causal_read_spans_split");
-    plan.kind = RequestKind::StrongWrite;  // It has read those keys at one instant, and still does.
+    // The conditions on the versions must fit in each part. Otherwise it is a transaction.
+    plan.validates_versions = 2 * operations_.size() <= max_operation_count &&
+                              3 * request.get_encoded_operations().size() <= max_request_bytes;
+    plan.kind = !plan.validates_versions        ? RequestKind::StrongWrite
+                : plan.options.is_unlocked_read ? RequestKind::StrongRead
+                                                : RequestKind::CausalRead;
   } else if (plan.options.is_unlocked_read) {
     plan.kind = RequestKind::StrongRead;
   } else {

@@ -21,7 +21,7 @@ struct RequestPart {
   std::string operations;
   // In the whole request. The operations of an idempotency key have no result, and index 0.
   std::vector<std::uint32_t> operation_indexes;
-  std::uint32_t key_operation_count = 0;  // Those of idempotency keys, which are first.
+  std::uint32_t key_operation_count = 0;  // Those of idempotency keys or versions, which are first.
   // In a transaction: of the first few keys, without those of idempotency keys.
   absl::InlinedVector<std::uint64_t, 2> record_hashes;
 };
@@ -46,6 +46,7 @@ struct RequestPlan {
   std::size_t split_count = 0;           // Of the table from which it was made.
   std::optional<ShardId> named_decider;  // From Request::set_decider.
   bool retries_conflicts = true;
+  bool validates_versions = false;  // See validated_read.h.
   bool reserves_results =
       false;  // The client has a budget, and an operation returns stored values.
   // The part of the result key is first. Empty if the request's own encoding goes to

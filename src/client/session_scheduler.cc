@@ -4,6 +4,7 @@
 
 #include "client/condition_message.h"
 #include "client/session_token.h"
+#include "client/validated_read.h"
 #include "common/check.h"
 #include "common/instrumentation.h"
 
@@ -207,6 +208,7 @@ void SessionScheduler::advance_task(Task& task) {
 void SessionScheduler::plan_task_again(Task& task) {
   COVER_BRANCH("SP8_request_planned_again");
   task.plan = {.options = task.plan.options};
+  task.validation.reset();
   task.refused_parts.clear();
   task.is_repeating_parts = false;
   task.part_result_bytes = 0;
@@ -308,7 +310,10 @@ void SessionScheduler::start_calls(Task& task) {
   } else if (plan.parts.empty()) {
     start_part(task, plan.shard, task.request.get_encoded_operations(), nullptr);
   } else {
-    for (const RequestPart& part : plan.parts) {
+    if (plan.validates_versions && !task.validation) [[unlikely]] {
+      task.validation = std::make_unique<ReadValidation>(ReadValidation{plan_version_reads(plan)});
+    }
+    for (const RequestPart& part : task.validation ? task.validation->parts : plan.parts) {
       start_part(task, part.shard, part.operations, &part);
     }
   }
@@ -396,6 +401,9 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
     return;
   }
   task.part_result_bytes += result.reply.result.size();
+  if (task.validation) [[unlikely]] {
+    task.validation->has_version_changed |= has_version_changed(*part, result);
+  }
   task.refusal_count = 0;
   if (part != nullptr && task.plan.kind == RequestKind::CausalRead &&
       result.status.code == ErrorCode::Overloaded && !task.is_repeating_parts) {
@@ -410,7 +418,8 @@ void SessionScheduler::handle_result(Task& task, const RequestPart* part,
       task.reservation.reset();
     }
   }
-  if (--task.call_count == 0 && !repeat_refused_part(task) && !retry_task(task)) {
+  if (--task.call_count == 0 && !repeat_refused_part(task) && !continue_validation(task) &&
+      !retry_task(task)) {
     finish_task(task);
   }
 }
@@ -430,6 +439,36 @@ void SessionScheduler::track_write(Task& task, const ClientReply& reply) {
     session.fast_completion = position;
     tracker_.add_write(reply.shard, {position, session.id, task.number, false});
   }
+}
+
+bool SessionScheduler::continue_validation(Task& task) {
+  constexpr std::uint32_t max_failure_count = 4;
+  if (!task.validation) [[likely]] {
+    return false;
+  }
+  ReadValidation& validation = *task.validation;
+  if (validation.has_version_changed) {
+    COVER_BRANCH("SP8_read_version_changed");
+    validation = {.parts = plan_version_reads(task.plan),
+                  .failure_count = validation.failure_count + 1};
+  } else if (task.reply.is_ok() && !validation.is_second_round) {
+    validation.parts = plan_validated_reads(task.plan, task.reply);
+    validation.is_second_round = true;
+  } else {
+    return false;
+  }
+  // Only locks end the read of records that change during every round trip.
+  if (validation.failure_count == max_failure_count) {
+    task.validation.reset();
+    task.plan.validates_versions = false;
+    task.plan.kind = RequestKind::StrongWrite;
+  }
+  task.reply = {};
+  task.refused_parts.clear();
+  task.is_repeating_parts = false;
+  task.part_result_bytes = 0;
+  context_.timers.schedule_now(task.timer);
+  return true;
 }
 
 bool SessionScheduler::retry_task(Task& task) {
@@ -583,6 +622,7 @@ void SessionScheduler::mark_follower(Task& task, const Interruption& interruptio
 void SessionScheduler::release_task(Task& task) {
   task.timer.unlink();
   task.plan = {};
+  task.validation.reset();
   // Assigning an empty string would keep the buffer.
   const Request request = std::move(task.request);
   task_pool_.release_slot(task);

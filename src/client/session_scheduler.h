@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -47,6 +48,14 @@ class SessionScheduler final : private WriteListener {
  private:
   struct SessionState;
 
+  // Of a plan with validates_versions.
+  struct ReadValidation {
+    std::vector<RequestPart> parts;  // Of the present round.
+    bool is_second_round = false;
+    bool has_version_changed = false;
+    std::uint32_t failure_count = 0;
+  };
+
   // One submitted request or flush.
   struct Task : ListHook {
     SessionState* session = nullptr;
@@ -64,6 +73,7 @@ class SessionScheduler final : private WriteListener {
     bool is_indeterminate = false;  // R12: the caller has that answer, and a call is unresolved.
     std::optional<Reservation> reservation;  // Of the results in reply, until the last part's.
     AttemptHistory attempts;
+    std::unique_ptr<ReadValidation> validation;
     // B2: the parts of a causal read that are repeated one at a time, after all have answered.
     std::vector<const RequestPart*> refused_parts;
     bool is_repeating_parts = false;
@@ -115,6 +125,8 @@ class SessionScheduler final : private WriteListener {
   bool postpone_refused_part(Task& task, const RequestPart& part);
   void handle_result(Task& task, const RequestPart* part, const CallResult& result);
   void track_write(Task& task, const ClientReply& reply);
+  // Returns true if it has scheduled another round of a validated read.
+  bool continue_validation(Task& task);
   // After a conflict, which includes a key that has moved.
   bool retry_task(Task& task);
   void finish_task(Task& task);

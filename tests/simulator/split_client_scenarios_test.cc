@@ -348,12 +348,14 @@ TEST_F(SplitClientScenario, CausalReadOfSeparatedKeysShowsNoEffectWithoutItsCaus
   std::vector<std::pair<ConnectionId, std::string>> delayed_frames;
   const FilterId filter = filter_messages<ClientRequest>(
       FilterAction::Drop, [&](const Envelope& envelope, const ClientRequest& request) {
-        if (envelope.source != &reader.get_host() || request.shard != child_shard) {
+        if (envelope.source != &reader.get_host() || request.shard != child_shard ||
+            request.operations.find("coins") == std::string_view::npos) {
           return false;
         }
         delayed_frames.emplace_back(envelope.connection, envelope.payload);
         return true;
       });
+  const auto prepare_count = count_requests(RequestKind::Prepare);
   const PendingReply read = submit_request(reader, Request(Consistency::Causal)
                                                        .get_field(lower_key_, "coins")
                                                        .get_field(upper_key_, "coins")
@@ -370,6 +372,7 @@ TEST_F(SplitClientScenario, CausalReadOfSeparatedKeysShowsNoEffectWithoutItsCaus
   const Reply reply = wait_for_reply(read);
   EXPECT_GE(reply.results.at(0).get_integer(), reply.results.at(1).get_integer());
   EXPECT_TRUE(wait_for_reply(effect).is_ok());
+  EXPECT_EQ(*prepare_count, 0);
 }
 
 TEST_F(SplitClientScenario, RepeatGetsItsOutcomeAfterSplitOfSkippedOperation) {
