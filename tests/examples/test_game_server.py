@@ -39,7 +39,8 @@ def start_game_server(cluster, expected_status=0, stderr=None):
 
 
 def test_game_rules_hold_across_two_servers(make_cluster):
-    cluster = make_cluster("--nodes", "3", "--set", 'strong_only_fields=["coins", "item:*"]')
+    cluster = make_cluster("--nodes", "3", "--set",
+                           'strong_only_fields=["player:*/coins", "player:*/item:*"]')
     with start_game_server(cluster) as first, start_game_server(cluster) as second:
         first.require_ok("ada login", "bob login", "ada move 3,4", "ada say town hello all")
         second.require_refusal("ada login")

@@ -38,13 +38,21 @@ const OPTIONS = new Map(
   }),
 );
 
+// An instance of a class has its callbacks in the prototype, and may have other properties.
+function copyOptions(options) {
+  const isPlainObject = [null, Object.prototype].includes(Object.getPrototypeOf(options));
+  const unknownName = Object.keys(options).find((name) => name !== "signal" && !OPTIONS.has(name));
+  if (isPlainObject && unknownName !== undefined) {
+    throw new TypeError(`${unknownName} is no option of a client`);
+  }
+  const copyValue = (value) => (typeof value === "function" ? value.bind(options) : value);
+  return Object.fromEntries([...OPTIONS.keys()].map((name) => [name, copyValue(options[name])]));
+}
+
 function encodeOptions(options) {
   const output = new Encoder();
-  for (const [name, value] of Object.entries(options)) {
-    if (!OPTIONS.has(name)) {
-      throw new TypeError(`${name} is no option of a client`);
-    }
-    const [type, convert] = OPTIONS.get(name);
+  for (const [name, [type, convert]] of OPTIONS) {
+    const value = options[name];
     const option = value !== undefined && convert(checkType(name, value, type));
     if (option) {
       output.writeOption(...option);
@@ -75,7 +83,9 @@ class Client {
     this.#connection = connection;
   }
 
-  static async open(config, { signal, ...options } = {}) {
+  static async open(config, clientOptions = {}) {
+    const { signal } = clientOptions;
+    const options = copyOptions(clientOptions);
     const encodedOptions = encodeOptions(options);
     checkType("config", config, "string");
     const connection = new Connection((report) => runCallback(options, report));

@@ -55,6 +55,22 @@ async function checkRangeCopiesBuffers(session) {
   );
 }
 
+async function checkCallbackMethods() {
+  class Options {
+    defaultTimeoutMs = 60000;
+    slowRequestThresholdMs = 0.0001;
+    warningCount = 0;
+    onWarning() {
+      ++this.warningCount;
+    }
+  }
+  const options = new Options();
+  const client = await Client.open(config, options);
+  await client.openSession().execute(new Request().getRecord("node:absent"));
+  await client.close();
+  assert.ok(options.warningCount > 0);
+}
+
 async function checkIteration(client, session) {
   const subscription = client.subscribeKey("node:watched");
   for await (const notification of subscription) {
@@ -92,6 +108,7 @@ async function main() {
   }
   await checkInvalidArguments(session);
   await checkRangeCopiesBuffers(session);
+  await checkCallbackMethods();
   await checkIteration(client, session);
   assert.equal(typeof (await warning), "string");
   await checkWorkerTermination();
