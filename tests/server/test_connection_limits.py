@@ -14,7 +14,7 @@ from cluster_fixtures import BIN_DIRECTORY, run_cluster
 
 DESCRIPTOR_LIMIT = 256
 HELLO, REFUSAL, SHARD_LOOKUP = 1, 2, 3
-WIRE_VERSION, FEATURE_LEVEL = 3, 3
+WIRE_VERSION, CLUSTER_VERSION = 3, 4
 
 
 def encode_frame(*values):
@@ -26,7 +26,7 @@ def send_lookup(connection, config, node_id):
     name = config["name"].encode()
     connection.sendall(
         encode_frame(HELLO, WIRE_VERSION, len(name), *name, config["shard_count"], node_id,
-                     *[0] * 7, FEATURE_LEVEL) + encode_frame(SHARD_LOOKUP, 0, 0))
+                     *[0] * 7, CLUSTER_VERSION) + encode_frame(SHARD_LOOKUP, 0, 0))
     with connection.makefile("rb") as reader:
         return reader.read(struct.unpack("<I", reader.read(4))[0])
 

@@ -130,11 +130,14 @@ print(len(freed_addresses) - read_count)
 
 def test_request_fails_if_no_thread_can_resolve_a_host_name(lossy_cluster, tmp_path):
     program = """
-import os, resource, sys, tandemkv
+import ctypes, sys, tandemkv
 with tandemkv.Client(sys.argv[1], default_timeout=10) as client:
     session = client.open_session()
-    mapped_bytes = int(open("/proc/self/statm").read().split()[0]) * os.sysconf("SC_PAGE_SIZE")
-    resource.setrlimit(resource.RLIMIT_AS, (mapped_bytes + 2**20, resource.RLIM_INFINITY))
+    # No later thread gets its stack.
+    libc, attributes = ctypes.CDLL(None), ctypes.create_string_buffer(128)
+    assert libc.pthread_attr_init(attributes) == 0
+    assert libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(2**60)) == 0
+    assert libc.pthread_setattr_default_np(attributes) == 0
     try:
         session.execute_request(tandemkv.Request().get_record("key"))
     except tandemkv.UnavailableError as error:
