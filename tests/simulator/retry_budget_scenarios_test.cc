@@ -24,16 +24,26 @@ class RetryBudgetScenario : public ScenarioTest {
     }
   }
 
-  // Submits one read to each shard, and counts those that succeed within duration.
-  std::uint32_t count_successful_reads(Duration duration) {
+  // Submits one read to each shard.
+  std::vector<PendingReply> submit_reads() {
     std::vector<PendingReply> replies;
     for (std::uint32_t shard = 0; shard < node_count; ++shard) {
       replies.push_back(submit_request({session_.client, session_.client->open_session()},
                                        make_get(Consistency::Causal, "name", ShardId{shard})));
     }
-    run_for(duration);
+    return replies;
+  }
+
+  static std::uint32_t count_successes(const std::vector<PendingReply>& replies) {
     return std::ranges::count_if(
         replies, [](const PendingReply& reply) { return *reply && (*reply)->is_ok(); });
+  }
+
+  // Counts the reads of submit_reads that succeed within duration.
+  std::uint32_t count_successful_reads(Duration duration) {
+    const std::vector<PendingReply> replies = submit_reads();
+    run_for(duration);
+    return count_successes(replies);
   }
 
   void expect_recovery_after_partition() {
@@ -110,6 +120,19 @@ TEST_F(RetryBudgetScenario, ClientFindsNewLeadersSoonAfterLossOfTwoZones) {
     }
   }
   EXPECT_EQ(count_successful_reads(700ms), node_count);
+}
+
+TEST_F(RetryBudgetScenario, DeferredRetransmissionsFollowTheFirstPromptReply) {
+  options_.datagrams = DatagramOptions();
+  connect_client();
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    get_network().block_both_routes(session_.get_host(), node.get_host());
+  }
+  const std::vector<PendingReply> replies = submit_reads();
+  run_for(550ms);
+  get_network().restore_routes();
+  run_for(400ms);
+  EXPECT_EQ(count_successes(replies), node_count);
 }
 
 TEST_F(RetryBudgetScenario, PartitionedClientRecoversOverUdp) {

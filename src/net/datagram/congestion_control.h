@@ -58,9 +58,6 @@ class CongestionControl {
     }
     window_bytes_ = min_window_bytes;
     loss_time_ = now;
-    double_timeout();
-  }
-  void double_timeout() {
     backoff_count_ = std::min<std::uint8_t>(backoff_count_ + 1, max_backoff_count);
   }
   // For output while nothing is in flight. After a pause, the window says little about the path.

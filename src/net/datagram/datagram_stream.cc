@@ -115,12 +115,16 @@ bool DatagramStream::retransmit_if_due(DatagramContext& context) {
   const Instant now = context.clock.get_time();
   const bool is_due = now >= retransmit_time_;
   if (is_due && !is_inbound_) {
-    context.retry_budget.record_late_node(hash_address(address_), now);
+    // A stream that has sent nothing since it was late is no new sign of congestion.
+    const bool was_deferred = is_deferred_;
+    if (!was_deferred) {
+      context.retry_budget.record_late_node(hash_address(address_), now);
+    }
     if (!context.retry_budget.admit_retry(now)) {
       COVER_BRANCH("M10_retransmission_deferred");
-      congestion_.double_timeout();
-      start_timer(now);
-      return timeout_count_ == 0;
+      start_timer(now, std::min(congestion_.get_timeout(), max_deferral));
+      is_deferred_ = true;
+      return timeout_count_ == 0 && !was_deferred;
     }
   }
   if (is_due) {
@@ -192,6 +196,7 @@ bool DatagramStream::handle_acknowledgement(DatagramContext& context, const Segm
   timeout_count_ = 0;
   if (buffer_.get_size() == 0) {
     retransmit_time_ = Instant::max();
+    is_deferred_ = false;
     timed_number_ = 0;
   } else if (awaits_acknowledgement()) {
     start_timer(now);
@@ -200,8 +205,8 @@ bool DatagramStream::handle_acknowledgement(DatagramContext& context, const Segm
 }
 
 // The jitter separates the streams that one stall of a node has made time out together.
-void DatagramStream::start_timer(Instant now) {
-  const Duration timeout = congestion_.get_timeout();
+void DatagramStream::start_timer(Instant now, Duration timeout) {
+  is_deferred_ = false;
   const auto jitter = static_cast<int>((to_integer(id_) + sent_number_) % 16);
   retransmit_time_ = now + timeout + timeout * jitter / 64;
 }

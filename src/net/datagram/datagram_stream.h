@@ -121,6 +121,8 @@ class DatagramStream {
 
  private:
   static constexpr std::uint8_t max_timeout_count = 15;
+  // M10: a deferred retransmission asks the budget again after this time.
+  static constexpr Duration max_deferral = std::chrono::milliseconds(100);
 
   [[nodiscard]] std::size_t get_segment_bytes() const {
     return max_packet_bytes - sizeof(DataHeader) - sizeof(SegmentHeader) -
@@ -130,7 +132,8 @@ class DatagramStream {
   std::string_view accept_input(const Segment& segment, bool accepts_input, Instant now);
   // Returns whether more bytes are acknowledged.
   bool handle_acknowledgement(DatagramContext& context, const SegmentHeader& header, Instant now);
-  void start_timer(Instant now);
+  void start_timer(Instant now) { start_timer(now, congestion_.get_timeout()); }
+  void start_timer(Instant now, Duration timeout);
   void go_back(DatagramContext& context);
   void send_segments(DatagramContext& context, bool is_retransmission);
   void send_acknowledgement(DatagramContext& context, std::uint8_t flags);
@@ -161,6 +164,7 @@ class DatagramStream {
   bool is_blocked_ = false;  // The last write_bytes did not take all of its bytes.
   bool has_gap_ = false;     // The next packet reports it.
   bool has_discarded_input_ = false;
+  bool is_deferred_ = false;  // The retry budget has refused the due retransmission.
 };
 
 }  // namespace tandemkv
