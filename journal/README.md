@@ -110,6 +110,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [stored-settings](operations/stored-settings.md): Settings that the cluster stores
 - [cluster-version](operations/cluster-version.md): One cluster version, and the upgrade policy
 - [process-lifecycle](operations/process-lifecycle.md): Finding, starting and stopping node processes
+- [rollback-in-one-transaction](operations/rollback-in-one-transaction.md): Refusing a rollback that clients could see in part
 - [backup-cut](operations/backup-cut.md): A consistent cut for backups
 - [backup-at-size](operations/backup-at-size.md): Parallel, compressed backups that yield to players
 - [continuous-backup](operations/continuous-backup.md): The archive, and restores to any second

@@ -18,6 +18,7 @@ class BackupReader final : public BackupSource {
   [[nodiscard]] const BackupSummary& get_summary() const override { return summary_; }
   [[nodiscard]] const ShardTable& get_shard_table() const override { return shard_table_; }
   [[nodiscard]] bool has_shard(ShardId shard) const override { return find_file(shard) != nullptr; }
+  [[nodiscard]] bool has_legacy_format() const override { return files_.front().is_legacy; }
   Status check_complete() const override;
 
   [[nodiscard]] std::vector<ShardId> list_shards() const override;

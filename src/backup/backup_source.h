@@ -24,6 +24,8 @@ class BackupSource : public RecordSource {
   [[nodiscard]] virtual const BackupSummary& get_summary() const = 0;
   [[nodiscard]] virtual const ShardTable& get_shard_table() const = 0;
   [[nodiscard]] virtual bool has_shard(ShardId shard) const = 0;
+  // True for the file formats 1 and 2, whose releases invalidated no idempotency key.
+  [[nodiscard]] virtual bool has_legacy_format() const { return false; }
   // Returns an error that names the missing parts, if there are any.
   virtual Status check_complete() const = 0;
   // Reads every block.

@@ -44,10 +44,19 @@ struct ItemSummary {
   }
   bool operator==(const ItemSummary&) const = default;
 };
-using RecordSummary = std::map<std::string, ItemSummary>;  // By the name that a description shows.
 
-const std::string deadline_name = "expires_at_ms";
-const RecordSummary oversized_summary{{"the present record", {"too large to compare"}}};
+struct ItemName {
+  bool is_label = false;  // Otherwise text is the name of a field.
+  std::string text;
+
+  auto operator<=>(const ItemName&) const = default;
+};
+using RecordSummary = std::map<ItemName, ItemSummary>;
+
+ItemName make_field_name(std::string_view field) { return {false, std::string(field)}; }
+
+const ItemName deadline_name{true, "expires_at_ms"};
+const RecordSummary oversized_summary{{{true, "the present record"}, {"too large to compare"}}};
 
 // Prints the first few items that field has and other_field lacks.
 void print_extra_items(const ItemSummary& field, const ItemSummary& other_field, char sign,
@@ -93,21 +102,21 @@ RecordSummary summarize_operations(const std::vector<Operation>& operations) {
   RecordSummary summary;
   for (const Operation& operation : operations) {
     if (operation.kind == OperationKind::Set) {
-      summary[format_name(operation.field)].set_bytes(operation.value);
+      summary[make_field_name(operation.field)].set_bytes(operation.value);
     } else if (operation.kind == OperationKind::Append ||
                operation.kind == OperationKind::PushBack) {
-      summary[format_name(operation.field)].add_item(FieldType::List, operation.value);
+      summary[make_field_name(operation.field)].add_item(FieldType::List, operation.value);
     } else if (operation.kind == OperationKind::SetNextSequenceNumber) {
-      summary[format_name(operation.field)].type = FieldType::List;
-      summary[format_name(operation.field)].next_number = operation.integer;
+      summary[make_field_name(operation.field)].type = FieldType::List;
+      summary[make_field_name(operation.field)].next_number = operation.integer;
     } else if (operation.kind == OperationKind::AddMember) {
-      summary[format_name(operation.field)].add_item(FieldType::Set, operation.value);
+      summary[make_field_name(operation.field)].add_item(FieldType::Set, operation.value);
     } else if (operation.kind == OperationKind::SetScore) {
-      summary[format_name(operation.field)].add_item(FieldType::SortedSet,
-                                                     operation.value.substr(sortable_number_bytes),
-                                                     decode_score(operation.value));
+      summary[make_field_name(operation.field)].add_item(
+          FieldType::SortedSet, operation.value.substr(sortable_number_bytes),
+          decode_score(operation.value));
     } else if (operation.kind == OperationKind::DeleteField) {
-      summary.erase(format_name(operation.field));
+      summary.erase(make_field_name(operation.field));
     } else if (operation.kind == OperationKind::ExpireAt) {
       summary[deadline_name].text = std::to_string(operation.integer);
     }
@@ -172,28 +181,47 @@ Status read_list(Session& session, std::string_view key, const Field& field, Ite
 
 Request make_record_read(std::string_view key) { return Request().get_record(key).get_expiry(key); }
 
-// reply is that of make_record_read.
+Status add_fields(Session& session, std::string_view key, const std::vector<Field>& fields,
+                  RecordSummary& summary) {
+  for (const Field& field : fields) {
+    ItemSummary& item = summary[make_field_name(field.name)];
+    if (field.type == FieldType::Bytes) {
+      item.set_bytes(field.value);
+    } else if (Status status = field.type == FieldType::List
+                                   ? read_list(session, key, field, item)
+                                   : read_members(session, key, field, item);
+               !status.is_ok()) {
+      return status;
+    }
+  }
+  return {};
+}
+
+// reply is that of make_record_read. A record that it cannot hold is read in pages.
 Result<RecordSummary> read_summary(Session& session, std::string_view key, Reply reply) {
+  constexpr std::int64_t max_page_size = 16384;
+  constexpr std::int64_t page_size_divisor = 4;
   if (is_refusal(reply.status.code)) {
     reply = execute_with_retries(session, make_record_read(key));
   }
-  if (reply.status.code == ErrorCode::InvalidArgument) {
-    return oversized_summary;
-  }
-  if (!reply.is_ok()) {
-    return reply.status;
-  }
   RecordSummary summary;
-  for (const Field& field : reply.results[0].fields) {
-    ItemSummary& item = summary[format_name(field.name)];
-    if (field.type == FieldType::Bytes) {
-      item.set_bytes(field.value);
-    } else if (field.type == FieldType::List) {
-      if (Status status = read_list(session, key, field, item); !status.is_ok()) {
-        return status;
+  for (Range page = Range::select_names("").set_limit(max_page_size * page_size_divisor);;
+       reply = execute_with_retries(session,
+                                    Request().get_field_range(key, "", page).get_expiry(key))) {
+    if (reply.status.code == ErrorCode::InvalidArgument) {
+      if (page.limit == 1) {
+        return oversized_summary;
       }
-    } else if (Status status = read_members(session, key, field, item); !status.is_ok()) {
+      page.limit /= page_size_divisor;
+      continue;
+    }
+    if (Status status = reply.is_ok() ? add_fields(session, key, reply.results[0].fields, summary)
+                                      : reply.status;
+        !status.is_ok()) {
       return status;
+    }
+    if (page.set_cursor(reply.results[0].value.value_or("")).cursor.empty()) {
+      break;
     }
   }
   if (const std::optional<std::string>& deadline = reply.results[1].value) {
@@ -212,13 +240,27 @@ std::vector<std::string> describe_difference(std::string_view key, RecordSummary
   }
   for (const auto& [name, item] : saved) {
     if (const ItemSummary& old_item = present[name]; old_item != item) {
-      add_line(fmt::format("  {}: {} -> {}", name, old_item.format_text(), item.format_text()));
+      add_line(fmt::format("  {}: {} -> {}", name.is_label ? name.text : format_name(name.text),
+                           old_item.format_text(), item.format_text()));
       print_extra_items(old_item, item, '-', add_line);
       print_extra_items(item, old_item, '+', add_line);
       print_renumbering(old_item, item, add_line);
     }
   }
   return lines;
+}
+
+FieldNames list_different_fields(const RecordSummary& present, const RecordSummary& saved) {
+  FieldNames fields;
+  for (const auto& [summary, other] : {std::pair(&present, &saved), std::pair(&saved, &present)}) {
+    for (const auto& [name, item] : *summary) {
+      if (const auto found = other->find(name);
+          !name.is_label && (found == other->end() || found->second != item)) {
+        fields.insert(name.text);
+      }
+    }
+  }
+  return fields;
 }
 
 // reply is that of make_record_read. The result has no lines if the records are equal.
@@ -243,6 +285,9 @@ Result<RecordDifference> compare_record(Session& session, std::string_view key,
   }
   RecordDifference difference{key, *present == oversized_summary};
   if (*present != saved) {
+    if (!difference.is_oversized && !present->empty() && !saved.empty()) {
+      difference.fields = list_different_fields(*present, saved);
+    }
     difference.lines = describe_difference(key, std::move(*present), std::move(saved));
   }
   return difference;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,10 +15,14 @@ namespace tandemkv {
 
 inline std::string format_name(std::string_view bytes) { return quote_bytes(bytes, bytes.size()); }
 
+using FieldNames = std::set<std::string, std::less<>>;
+
 struct RecordDifference {
   std::string_view key;
-  bool is_oversized = false;       // No reply can hold the present record, so it may be equal.
+  bool is_oversized = false;       // No reply can hold one present field, so it may be equal.
   std::vector<std::string> lines;  // One for the record, and one for each of its differences.
+  // The names of the fields that differ. Unset if the record must be replaced as a whole.
+  std::optional<FieldNames> fields;
 };
 
 // Passes, in the order of their keys, those of records that would change the present record. It

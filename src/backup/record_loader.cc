@@ -1,6 +1,7 @@
 #include "backup/record_loader.h"
 
 #include <algorithm>
+#include <condition_variable>
 #include <utility>
 
 #include "backup/tool_requests.h"
@@ -20,10 +21,10 @@ using enum OperationKind;
 // A request of this size delays its node's other requests by less than a millisecond.
 constexpr std::size_t batch_bytes = 128 * kibibyte;
 constexpr std::size_t max_queued_bytes = 4 * mebibyte;
-// The operations on the loader's field.
+// The test of the version and one operation on the loader's field. A record's last request has two.
 constexpr std::size_t max_added_operation_count = 2;
-// Exceeds the encoding of those, of a lease's operation, and of an operation without its strings.
-constexpr std::size_t max_overhead_bytes = 2 * max_key_bytes + 256;
+// Exceeds the encoding of those, and of an operation without its strings.
+constexpr std::size_t max_overhead_bytes = 3 * max_key_bytes + 256;
 
 // A request cannot delete more than max_deleted_cell_count cells of records that it uses again.
 // After any other error, a deletion by itself would leave its record without the new contents.
@@ -107,6 +108,20 @@ bool is_absent_at(const std::vector<Operation>& record, std::int64_t time_ms) {
           record[3].kind == DeleteField);
 }
 
+// Returns a read of the version of each record of request.
+Request make_version_reads(const Request& request, std::int64_t lease_id,
+                           std::string_view lease_duration_ms) {
+  Request reads(Consistency::Strong);
+  std::string_view previous_key;
+  for (const Operation& operation : request.get_operations()) {
+    if (std::exchange(previous_key, operation.key) != operation.key) {
+      reads.add_operation({GetVersion, operation.key, {}, lease_duration_ms, lease_id});
+    }
+  }
+  reads.set_timeout(tool_request_timeout).permit_reserved_keys();
+  return reads;
+}
+
 Status describe_interference(const Request& request, std::size_t operation_index) {
   return make_error(ErrorCode::Conflict,
                     "another command or client deleted or replaced key {} while it was loaded",
@@ -115,28 +130,45 @@ Status describe_interference(const Request& request, std::size_t operation_index
 
 }  // namespace
 
-RecordLoader::RecordLoader(Client& client, bool is_version_1_backup,
+RecordLoader::RecordLoader(Client& client, bool is_legacy_backup,
                            std::optional<std::int64_t> cut_time_ms)
     : client_(client),
-      is_version_1_backup_(is_version_1_backup),
+      is_legacy_backup_(is_legacy_backup),
       cut_time_ms_(cut_time_ms),
       loader_field_(fmt::format("{}{:016x}", loader_field_prefix, make_random_seed())) {}
 
 RecordLoader::~RecordLoader() {
+  poll_thread_ = {};
   status_.code = ErrorCode::Unavailable;
   while (in_flight_count_ > 0) {
     client_.poll_events(retry_interval);
   }
 }
 
+void RecordLoader::start_polling() {
+  poll_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    std::mutex sleep_mutex;
+    std::unique_lock sleep_lock(sleep_mutex);
+    std::condition_variable_any stop_signal;
+    while (!stop_signal.wait_for(sleep_lock, stop_token, retry_interval,
+                                 [&] { return stop_token.stop_requested(); })) {
+      // Whoever holds mutex_ is not blocked by the source.
+      if (const std::unique_lock lock(mutex_, std::try_to_lock); lock.owns_lock()) {
+        poll_client({});
+      }
+    }
+  });
+}
+
 Status RecordLoader::add_operation(const Operation& operation) {
+  const std::scoped_lock lock(mutex_);
   if (is_published_message(operation)) {
     return status_;
   }
   if (operation.kind == DeleteRecord) {
     finish_record();
     record_key_ = operation.key;
-  } else if (record_.operation_count + (lease_ != nullptr ? 1 : 0) ==
+  } else if (record_.operation_count + (is_record_partial_ ? 1 : 0) ==
                  max_operation_count - max_added_operation_count ||
              record_.get_size() + operation.key.size() + operation.field.size() +
                      operation.value.size() >
@@ -152,6 +184,7 @@ Status RecordLoader::add_operation(const Operation& operation) {
 }
 
 Status RecordLoader::finish_records() {
+  const std::scoped_lock lock(mutex_);
   finish_record();
   finish_batches();
   return status_;
@@ -165,6 +198,7 @@ void RecordLoader::finish_batches() {
 }
 
 Status RecordLoader::invalidate_outcome(std::string_view record_key, std::int64_t deadline_ms) {
+  const std::scoped_lock lock(mutex_);
   if (is_idempotency_record(record_key)) {
     // A record that has expired must not be created again, without a deadline.
     append_operations(
@@ -229,12 +263,13 @@ RecordLoader::Shard& RecordLoader::get_shard(std::string_view key) {
 }
 
 void RecordLoader::append_operations(Shard& shard, const Batch& operations) {
-  if (shard.batch.operation_count + operations.operation_count >= max_unpaced_operation_count ||
+  const std::size_t operation_count = operations.operation_count + 1;  // With RequireVersion.
+  if (shard.batch.operation_count + operation_count > max_unpaced_operation_count ||
       shard.batch.get_size() + operations.get_size() > batch_bytes) {
     queue_batch(shard);
   }
   shard.batch.request.add_operations(operations.request);
-  shard.batch.operation_count += operations.operation_count;
+  shard.batch.operation_count += operation_count;
   if (shard.batch.get_size() > batch_bytes) {
     queue_batch(shard);
   }
@@ -263,19 +298,55 @@ void RecordLoader::send_request(Shard& shard) {
   shard.retry_time.reset();
   if (status_.is_ok() && !shard.requests.empty()) {
     ++in_flight_count_;
-    Request request = shard.requests.front();
-    if (lease_ != nullptr) {
-      request.add_operation(lease_->make_holder_operation(request.get_operations().front().key));
-    }
-    request.set_timeout(tool_request_timeout).permit_reserved_keys();
-    shard.session.submit_request(
-        std::move(request), [this, &shard](const Reply& reply) { handle_reply(shard, reply); });
+    // G4: without a lease, a record that clients write often would fail every attempt.
+    const bool takes_lease = shard.conflict_count > 0 && lease_ == nullptr;
+    const Request reads = make_version_reads(
+        shard.requests.front(), takes_lease ? conflict_lease_id_ : 0,
+        takes_lease ? std::to_string(shard.conflict_count * SelectionLease::duration_step.count())
+                    : "");
+    shard.session.submit_request(reads, [this, &shard, reads](const Reply& reply) {
+      if (reply.is_ok() && status_.is_ok()) {
+        send_write(shard, reads, reply);
+      } else {
+        handle_reply(shard, reply);
+      }
+    });
   }
 }
 
-void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
-  const Status& status = reply.status;
+void RecordLoader::send_write(Shard& shard, const Request& version_reads, const Reply& versions) {
+  Request request(Consistency::Strong);
+  std::size_t count = 0;
+  for (const Operation& read : version_reads.get_operations()) {
+    request.add_operation({RequireVersion,
+                           read.key,
+                           {},
+                           versions.results.at(count++).value.value_or(""),
+                           lease_ != nullptr ? lease_->get_id() : read.integer});
+  }
+  request.add_operations(shard.requests.front());
+  request.set_timeout(tool_request_timeout).permit_reserved_keys();
+  shard.session.submit_request(std::move(request), [this, &shard, count](const Reply& reply) {
+    handle_reply(shard, reply, count);
+  });
+}
+
+void RecordLoader::handle_reply(Shard& shard, const Reply& reply, std::size_t condition_count) {
   --in_flight_count_;
+  if (shard.conflict_count > 0 && lease_ == nullptr) {
+    ++in_flight_count_;  // A read without a duration releases the lease.
+    shard.session.submit_request(make_version_reads(shard.requests.front(), conflict_lease_id_, ""),
+                                 [this](const Reply&) { --in_flight_count_; });
+  }
+  const bool has_conflict = reply.status.code == ErrorCode::ConditionFailed &&
+                            reply.failed_operation_index < condition_count;
+  shard.conflict_count += has_conflict ? 1 : 0;
+  const Status status =
+      has_conflict ? make_error(ErrorCode::Conflict,
+                                "other clients have written loaded records during every attempt "
+                                "for {} s",
+                                tool_request_timeout.count())
+                   : reply.status;
   const Time now = std::chrono::steady_clock::now();
   shard.failure_time = shard.failure_time.value_or(now);
   if (is_refusal(status.code) && now < *shard.failure_time + tool_request_timeout) {
@@ -287,7 +358,8 @@ void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
                                                 : std::vector<Request>();
   if (!status.is_ok() && replacements.size() <= 1 && status_.is_ok()) {
     status_ = status.code == ErrorCode::ConditionFailed
-                  ? describe_interference(shard.requests.front(), reply.failed_operation_index)
+                  ? describe_interference(shard.requests.front(),
+                                          reply.failed_operation_index - condition_count)
                   : status;
   }
   for (const Request& replacement : replacements) {
@@ -297,6 +369,7 @@ void RecordLoader::handle_reply(Shard& shard, const Reply& reply) {
   shard.requests.pop_front();
   shard.requests.insert(shard.requests.begin(), replacements.begin(), replacements.end());
   shard.failure_time.reset();
+  shard.conflict_count = 0;
   send_request(shard);
 }
 
@@ -304,11 +377,15 @@ void RecordLoader::wait_for_replies(std::size_t max_remaining_bytes) {
   for (Duration timeout{};
        status_.is_ok() && (timeout == Duration() || queued_bytes_ > max_remaining_bytes);
        timeout = retry_interval) {
-    client_.poll_events(timeout);
-    for (auto& [number, shard] : shards_) {
-      if (shard.retry_time && *shard.retry_time <= std::chrono::steady_clock::now()) {
-        send_request(shard);
-      }
+    poll_client(timeout);
+  }
+}
+
+void RecordLoader::poll_client(Duration timeout) {
+  client_.poll_events(timeout);
+  for (auto& [number, shard] : shards_) {
+    if (shard.retry_time && *shard.retry_time <= std::chrono::steady_clock::now()) {
+      send_request(shard);
     }
   }
 }
@@ -324,7 +401,7 @@ void RecordLoader::convert_version_1_record(const Operation& deadline, std::stri
   std::vector<Operation> operations = make_claim_operations(key, marker, deadline.integer);
   // The restore has invalidated this use of the key, and now loads its effects. A later backup may
   // itself hold the key as invalid.
-  if (is_version_1_backup_) {
+  if (is_legacy_backup_) {
     operations.insert(
         operations.end(),
         {{.kind = RequireExpiryAtMost, .key = key, .integer = deadline.integer, .skip_count = 2},

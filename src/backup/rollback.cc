@@ -43,6 +43,33 @@ Status load_records(Client& client, const RecordWrites& records, const Selection
   return loader.finish_records();
 }
 
+// Returns operations that make the present record equal to record, if it differs only in fields, in
+// its deadline, and in the capacities of append_element.
+Request make_update(std::string_view key, const Request& record, FieldNames fields) {
+  using enum OperationKind;
+  const std::vector<Operation> operations = record.get_operations();
+  for (const Operation& operation : operations) {
+    if (operation.kind == Append) {
+      fields.emplace(operation.field);
+    }
+  }
+  Request update;
+  for (const std::string& field : fields) {
+    update.delete_field(key, field);
+  }
+  Operation deadline{ExpireAt, key};
+  for (const Operation& operation : operations) {
+    if (operation.kind == ExpireAt) {
+      deadline = operation;
+    } else if (operation.kind != DeleteRecord && fields.contains(operation.field)) {
+      update.add_operation(operation);
+    }
+  }
+  update.add_operation(deadline);
+  return update.get_encoded_operations().size() < record.get_encoded_operations().size() ? update
+                                                                                         : record;
+}
+
 }  // namespace
 
 Status check_selection(const KeySelection& selection) {
@@ -130,13 +157,13 @@ Result<std::size_t> Rollback::describe_changes(const LinePrinter& print_line) {
   return status.is_ok() ? Result(change_count) : status;
 }
 
-Result<bool> Rollback::apply_changes(const LinePrinter& print_line) {
-  const auto new_keys = replace_selection(client_, selection_.key_prefixes, records_);
+Result<bool> Rollback::apply_changes(bool are_clients_stopped, const LinePrinter& print_line) {
+  const auto new_keys = replace_selection(client_, selection_, records_);
   if (!new_keys.is_ok()) {
     return new_keys.get_status();
   }
   if (!*new_keys) {
-    return replace_differences(print_line);
+    return replace_differences(are_clients_stopped, print_line);
   }
   add_deletions(**new_keys, print_line);
   return true;
@@ -152,25 +179,36 @@ void Rollback::add_deletions(const std::set<std::string>& keys, const LinePrinte
 // An item that moves while the records are loaded can be duplicated or lost. So the only successful
 // ends are a transaction that repairs all differences, and a comparison that finds none. Each
 // counts only if no selected record has been written since the start of its round (K3).
-Result<bool> Rollback::replace_differences(const LinePrinter& print_line) {
+Result<bool> Rollback::replace_differences(bool are_clients_stopped,
+                                           const LinePrinter& print_line) {
   constexpr int max_round_count = 10;
   SelectionLease lease(client_, selection_);
   bool has_loaded = false;
   for (int round = 0; round < max_round_count; ++round) {
     const Result<Request> conditions = acquire_stable_versions(lease);
-    const Result<RecordWrites> writes =
+    const Result<Writes> writes =
         conditions.is_ok() ? find_writes(has_loaded, print_line) : conditions.get_status();
     if (!writes.is_ok()) {
       return writes.get_status();
     }
-    if (!writes->empty()) {
-      const Status status = execute_writes(session_, *conditions, *writes);
+    if (!writes->records.empty()) {
+      Status status = execute_writes(session_, *conditions, writes->records);
+      if (status.code == ErrorCode::InvalidArgument) {
+        status = execute_writes(session_, *conditions, writes->updates);
+      }
       if (status.code == ErrorCode::ConditionFailed) {
         lease.release_records();
         continue;
       }
       if (status.code != ErrorCode::InvalidArgument) {
         return status.is_ok() ? Result(!has_loaded) : status;
+      }
+      // Nothing hides a load in several requests from clients, or completes it after a failure.
+      if (!are_clients_stopped) {
+        return make_error(status.code,
+                          "one transaction cannot apply the differences of {} records ({}), so "
+                          "clients could see or trade a part of them; no record was changed",
+                          writes->records.size(), status.message);
       }
     }
     // Nothing is loaded while the lease fails to stop the other clients.
@@ -182,10 +220,10 @@ Result<bool> Rollback::replace_differences(const LinePrinter& print_line) {
       lease.release_records();  // The waiting writes would pass the lease in the next round.
       continue;
     }
-    if (writes->empty()) {
+    if (writes->records.empty()) {
       return !has_loaded;
     }
-    if (Status status = load_records(client_, *writes, lease); !status.is_ok()) {
+    if (Status status = load_records(client_, writes->records, lease); !status.is_ok()) {
       return status;
     }
     has_loaded = true;
@@ -197,28 +235,34 @@ Result<bool> Rollback::replace_differences(const LinePrinter& print_line) {
                     has_loaded ? "it is partly restored" : "no record was changed");
 }
 
-Result<RecordWrites> Rollback::find_writes(bool has_loaded, const LinePrinter& print_line) {
+Result<Rollback::Writes> Rollback::find_writes(bool has_loaded, const LinePrinter& print_line) {
   const Result<std::set<std::string>> new_keys =
       find_other_keys(client_, selection_.key_prefixes, records_);
   if (!new_keys.is_ok()) {
     return new_keys.get_status();
   }
   add_deletions(*new_keys, print_line);
-  RecordWrites writes;
+  Writes writes;
+  const auto add_write = [&](std::string_view key, const std::optional<FieldNames>& fields) {
+    const auto& [owned_key, record] = *records_.find(key);
+    writes.records.emplace(owned_key, record);
+    writes.updates.insert_or_assign(owned_key, fields ? make_update(key, record, *fields) : record);
+  };
   // What cannot be compared is written once.
   for (const auto& [key, record] : records_) {
     const std::vector<Operation> operations = record.get_operations();
-    if (new_keys->contains(key) ||
-        (!has_loaded &&
-         std::ranges::count(operations, OperationKind::Append, &Operation::kind) > 0)) {
-      writes.emplace(key, record);
+    if (new_keys->contains(key)) {
+      add_write(key, std::nullopt);
+    } else if (!has_loaded &&
+               std::ranges::count(operations, OperationKind::Append, &Operation::kind) > 0) {
+      add_write(key, FieldNames());
     }
   }
   const Status status = compare_records(client_, records_, [&](const RecordDifference& difference) {
-    const auto& [key, record] = *records_.find(difference.key);
+    const Request& record = records_.find(difference.key)->second;
     if (!has_loaded || !difference.is_oversized ||
         record.get_encoded_operations().size() <= max_request_bytes) {
-      writes.emplace(key, record);
+      add_write(difference.key, difference.fields);
     }
   });
   return status.is_ok() ? Result(std::move(writes)) : status;

@@ -32,15 +32,22 @@ class Rollback {
   Result<std::size_t> describe_changes(const LinePrinter& print_line);
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
   // After a success, the selection has been exactly as in the backup at one instant. Returns true
-  // if one transaction sufficed. Passes a line for each record that was created since
+  // if one transaction sufficed. If none does, it returns InvalidArgument and changes no record,
+  // unless are_clients_stopped. Passes a line for each record that was created since
   // select_records, and that it deletes too.
   // Precondition: fence_ended_commands has preceded select_records.
-  Result<bool> apply_changes(const LinePrinter& print_line);
+  Result<bool> apply_changes(bool are_clients_stopped, const LinePrinter& print_line);
 
  private:
-  Result<bool> replace_differences(const LinePrinter& print_line);
-  // Returns those of records_ that the cluster lacks. has_loaded: an earlier result was written.
-  Result<RecordWrites> find_writes(bool has_loaded, const LinePrinter& print_line);
+  // Two forms of the same change.
+  struct Writes {
+    RecordWrites records;  // Those of records_ that the cluster lacks.
+    RecordWrites updates;  // For each, the operations on its different fields, if they are shorter.
+  };
+
+  Result<bool> replace_differences(bool are_clients_stopped, const LinePrinter& print_line);
+  // has_loaded: an earlier result was written.
+  Result<Writes> find_writes(bool has_loaded, const LinePrinter& print_line);
   void add_deletions(const std::set<std::string>& keys, const LinePrinter& print_line);
   Status select_keys(BackupSource& backup, const std::string& key_prefix, bool is_whole_key);
   void add_operation(const Operation& operation);

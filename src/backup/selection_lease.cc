@@ -12,12 +12,12 @@ namespace {
 
 constexpr std::string_view unused_key_prefix = "tandemkv:lease:";
 
+}  // namespace
+
 std::int64_t draw_lease_id() {
   std::random_device device;
   return std::uniform_int_distribution<std::int64_t>(1)(device);
 }
-
-}  // namespace
 
 SelectionLease::SelectionLease(Client& client, const KeySelection& selection)
     : client_(client),

@@ -16,11 +16,15 @@ struct KeySelection {
   std::vector<std::string> key_prefixes;
 };
 
+std::int64_t draw_lease_id();
+
 // Delays other clients' writes to the selected records (G4, K5), and notes their versions (G1, K3).
 // The leaders may lose a lease, so only the versions are reliable.
 class SelectionLease {
  public:
   static constexpr std::chrono::seconds max_duration{5};
+  // If a command is killed, players wait for this long. Each further attempt adds as much.
+  static constexpr std::chrono::milliseconds duration_step{1000};
 
   // client must have no I/O thread. It sends nothing yet.
   SelectionLease(Client& client, const KeySelection& selection);
@@ -33,12 +37,8 @@ class SelectionLease {
   Result<Request> acquire_records(std::chrono::milliseconds duration);
   void release_records();
   [[nodiscard]] std::size_t get_condition_count() const { return condition_count_; }
-  // A write to the shard of key with this additional read passes the lease.
-  [[nodiscard]] Operation make_holder_operation(std::string_view key) const {
-    return {.kind = OperationKind::GetVersion,
-            .key = shard_keys_[to_integer(shards_.get_key_shard(key))],
-            .integer = id_};
-  }
+  // A write whose first test of a version has this `integer` passes the lease.
+  [[nodiscard]] std::int64_t get_id() const { return id_; }
 
  private:
   // One request to one shard.

@@ -4,15 +4,11 @@
 #include <chrono>
 #include <utility>
 
-#include "backup/selection_lease.h"
 #include "backup/tool_requests.h"
 #include "common/check.h"
 
 namespace tandemkv {
 namespace {
-
-// If the command is killed, players wait for this long. Each further attempt adds as much.
-constexpr std::chrono::milliseconds lease_duration_step{1000};
 
 bool fits_one_request(const RecordWrites& records, std::size_t operation_count) {
   std::size_t byte_count = 0;
@@ -49,7 +45,7 @@ Result<std::set<std::string>> find_other_keys(Client& client,
 
 Status execute_writes(Session& session, Request transaction, const RecordWrites& records) {
   if (!fits_one_request(records, 0)) {
-    return {ErrorCode::InvalidArgument, "the records exceed the limits of a request"};
+    return {ErrorCode::InvalidArgument, "they exceed the limits of a request"};
   }
   for (const auto& [key, record] : records) {
     transaction.add_operations(record);
@@ -59,21 +55,24 @@ Status execute_writes(Session& session, Request transaction, const RecordWrites&
 
 // A scan is no snapshot. But if no record with a prefix has been written between the read of its
 // version and the transaction, the scan in between has listed exactly those that exist then.
-Result<std::optional<std::set<std::string>>> replace_selection(
-    Client& client, const std::vector<std::string>& key_prefixes, const RecordWrites& records) {
+Result<std::optional<std::set<std::string>>> replace_selection(Client& client,
+                                                               const KeySelection& selection,
+                                                               const RecordWrites& records) {
   using Keys = std::optional<std::set<std::string>>;
-  SelectionLease lease(client, {.key_prefixes = key_prefixes});
+  SelectionLease lease(client, selection);
   if (!fits_one_request(records, lease.get_condition_count())) {
     return Keys();
   }
   Session session = client.open_session();
   const auto deadline = std::chrono::steady_clock::now() + tool_request_timeout;
   for (int attempt_count = 1; std::chrono::steady_clock::now() < deadline; ++attempt_count) {
-    Result<Request> transaction = lease.acquire_records(attempt_count * lease_duration_step);
+    Result<Request> transaction =
+        lease.acquire_records(attempt_count * SelectionLease::duration_step);
     if (!transaction.is_ok()) {
       return transaction.get_status();
     }
-    Result<std::set<std::string>> other_keys = find_other_keys(client, key_prefixes, records);
+    Result<std::set<std::string>> other_keys =
+        find_other_keys(client, selection.key_prefixes, records);
     if (!other_keys.is_ok()) {
       return other_keys.get_status();
     }

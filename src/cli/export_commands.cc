@@ -163,6 +163,7 @@ Status run_import(const ExportOptions& options) {
     return status;
   }
   RecordLoader loader(*client);
+  loader.start_polling();
   const Result<std::uint64_t> count = read_records(path, options.key_prefix, &loader);
   if (const Status status = loader.finish_records(); !status.is_ok()) {
     return make_error(status.code, "{}; the import is incomplete, so repeat it", status.message);

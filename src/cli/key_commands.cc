@@ -63,7 +63,7 @@ Status delete_all_records(Client& client, const KeyOptions& options, std::uint64
       return keys.get_status();
     }
     if (keys->size() <= max_operation_count) {
-      const auto last_keys = replace_selection(client, {options.key_prefix}, {});
+      const auto last_keys = replace_selection(client, {.key_prefixes = {options.key_prefix}}, {});
       if (!last_keys.is_ok()) {
         return last_keys.get_status();
       }

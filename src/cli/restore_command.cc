@@ -24,6 +24,7 @@ struct RestoreOptions : TransferOptions {
   bool can_overwrite = false;
   bool is_partial = false;
   bool is_dry_run = false;
+  bool are_clients_stopped = false;
   std::optional<std::string> source_cluster;  // An id or a name.
   KeySelection selection;
 
@@ -166,10 +167,15 @@ Status restore_selection(Client& client, BackupSource& backup, const RestoreOpti
     fmt::print("Would restore {}, of which {} differ.\n", describe_backup(summary), *change_count);
     return {};
   }
-  const Result<bool> was_atomic = rollback.apply_changes(print_line);
-  if (!was_atomic.is_ok()) {
-    return make_error(was_atomic.get_status().code, "{}; repeat the command",
-                      was_atomic.get_status().message);
+  const Result<bool> was_atomic = rollback.apply_changes(options.are_clients_stopped, print_line);
+  if (const Status& error = was_atomic.get_status(); !error.is_ok()) {
+    return make_error(error.code, "{}; {}", error.message,
+                      options.are_clients_stopped
+                          ? "keep the clients stopped, and repeat the command"
+                      : error.code == ErrorCode::InvalidArgument
+                          ? "select fewer records, or stop every client that uses the selected "
+                            "ones, and add --clients-are-stopped"
+                          : "repeat the command");
   }
   summary.record_count = rollback.get_record_count();
   fmt::print("Restored {}, in {}.\n", describe_backup(summary),
@@ -197,10 +203,10 @@ Status load_backup(const ConnectionOptions& connection, BackupSource& backup,
                                                    clients.size(), [](std::string_view) {})
                             : Result(KeySet());
   const auto make_sink = [&](std::size_t job_index, ShardId) {
-    return make_filtering_sink(
-        std::make_unique<RecordLoader>(
-            clients[job_index], backup.get_summary().cluster_id == ClusterId::None, cut_time_ms),
-        *superseded_keys);
+    auto loader =
+        std::make_unique<RecordLoader>(clients[job_index], backup.has_legacy_format(), cut_time_ms);
+    loader->start_polling();
+    return make_filtering_sink(std::move(loader), *superseded_keys);
   };
   const Status status =
       !superseded_keys.is_ok()
@@ -294,6 +300,9 @@ void add_restore_command(CLI::App& program) {
       ->allow_extra_args(false)
       ->check(make_nonempty_validator());
   restore.get_option("--part")->excludes("--key", "--prefix");
+  restore.add_flag("--clients-are-stopped", options->are_clients_stopped,
+                   "Permit a rollback in several requests; no client may use the selected records "
+                   "until it has succeeded");
   restore.add_flag("--dry-run", options->is_dry_run, "Only print what would change");
   restore.add_option("--source-cluster", options->source_cluster,
                      "Id or name of the backup's cluster, to replace records of another cluster");

@@ -1,6 +1,8 @@
 """Restores of the idempotency records of release 0.1, which also create those of today."""
 
 import concurrent.futures
+import json
+import tarfile
 
 import pytest
 import tandemkv
@@ -20,6 +22,21 @@ def test_repeated_restore_keeps_a_key_applied():
         with pytest.raises(tandemkv.DuplicateError):
             execute_request(cluster, Request().increment_field("payer:9", "coins", 100)
                             .set_idempotency_key("payment:9"))
+
+
+def test_repeated_restore_keeps_the_older_keys_of_a_backup_of_release_0_2(tmp_path):
+    with tarfile.open(SOURCE_DIRECTORY / "tests/upgrade/data/bd0ad7b.tar.xz") as archive:
+        (tmp_path / "backup").write_bytes(archive.extractfile("backup").read())
+        keys = json.load(archive.extractfile("manifest.json"))["backup_old_keys"]
+    assert keys
+    with run_cluster("--nodes=1", "--shards=2") as cluster:
+        get_output(cluster, "restore", tmp_path / "backup")
+        get_output(cluster, "restore", tmp_path / "backup", "--overwrite",
+                   "--source-cluster=released")
+        for key in keys:
+            with pytest.raises(tandemkv.DuplicateError):
+                execute_request(cluster, Request().increment_field("payer", "coins", 1)
+                                .set_idempotency_key(key))
 
 
 def test_keys_that_one_part_has_created_do_not_stop_another(tmp_path):

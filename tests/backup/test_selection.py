@@ -11,6 +11,8 @@ import pytest
 import tandemkv
 from tandemkv import Request
 
+CLIENTS_ARE_STOPPED = "--clients-are-stopped"
+
 
 @pytest.fixture(scope="module")
 def cluster(make_cluster):
@@ -88,9 +90,54 @@ def test_large_rollback_keeps_one_moved_item(cluster, session, tmp_path, changed
     expected_records = export_records(cluster, prefix)
     overwrite_mail(session, prefix, changed_count)
     with move_sword(session, prefix):
-        output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", prefix)
+        output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", prefix,
+                                            *([CLIENTS_ARE_STOPPED] if changed_count else []))
     assert output.endswith(last_words)
     assert export_records(cluster, prefix) == expected_records
+
+
+def test_rollback_above_one_transaction_is_refused_without_a_change(cluster, session, tmp_path):
+    prefix = "player:12:"
+    create_records(session, prefix, 3000)
+    cluster.run_client_command("backup", tmp_path / "backup")
+    saved_records = export_records(cluster, prefix)
+    overwrite_mail(session, prefix, 3000)
+    present_records = export_records(cluster, prefix)
+    command = ["restore", tmp_path / "backup", "--prefix", prefix]
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        cluster.run_client_command(*command)
+    assert "no record was changed" in failure.value.stderr
+    assert CLIENTS_ARE_STOPPED in failure.value.stderr
+    assert export_records(cluster, prefix) == present_records
+    cluster.run_client_command(*command, CLIENTS_ARE_STOPPED)
+    assert export_records(cluster, prefix) == saved_records
+
+
+# No reply holds the record with the larger fields.
+@pytest.mark.parametrize("field_count, field_bytes", [(5000, 1), (5, 7 << 20)])
+@pytest.mark.parametrize("saved_deadline, present_deadline", [(10**13, None), (None, 10**13)])
+def test_rollback_of_large_record_is_one_transaction_of_its_different_fields(
+        cluster, tmp_path, field_count, field_bytes, saved_deadline, present_deadline):
+    key = "player:13"
+    unchanged_fields = {f"save:{number}": "x" * field_bytes for number in range(field_count)}
+
+    def import_record(deadline, **fields):
+        (tmp_path / "record").write_text(json.dumps(
+            {"key": key, "fields": unchanged_fields | fields, "expires_at_ms": deadline}))
+        cluster.run_client_command("import", tmp_path / "record")
+
+    import_record(saved_deadline, coins="1", lost="1", friends={"set": ["ada"]}, title="1",
+                  chat={"capacity": 5, "list": ["1"]},
+                  mail={"list": ["a"], "sequence_numbers": [4], "next_sequence_number": 9})
+    cluster.run_client_command("backup", tmp_path / "backup")
+    expected_records = export_records(cluster, key)
+    import_record(present_deadline, coins="2", sword="1", friends={"set": ["bob"]},
+                  title={"list": ["1"]}, chat={"capacity": 9, "list": ["1"]}, mail={"list": ["a"]})
+    output = cluster.run_client_command("restore", tmp_path / "backup", "--key", key)
+    assert '  "sword": "1" -> absent\n' in output and '"save:' not in output
+    assert output.endswith("in one transaction.\n")
+    assert export_records(cluster, key) == expected_records
+    cluster.run_client_command("delete-prefix", key)
 
 
 @contextlib.contextmanager
@@ -145,7 +192,7 @@ def test_large_rollback_keeps_items_that_move_between_restored_records(
     create_bags(session, keys, sword_count, "new")
     with swap_swords(cluster, keys, sword_count, timeout):
         try:
-            cluster.run_client_command("restore", tmp_path / "backup",
+            cluster.run_client_command("restore", tmp_path / "backup", CLIENTS_ARE_STOPPED,
                                        *(word for key in keys for word in (option, key)))
             expected_filler = "old"
         except subprocess.CalledProcessError as error:
@@ -180,8 +227,10 @@ def test_large_rollback_restores_every_kind_of_record(cluster, session, tmp_path
     for record in records.values():
         record["fields"]["added"] = "1"
     records["capacity"] = {"fields": {"a": {"capacity": 9, "list": ["1"]}}}
+    records["oversized"]["fields"] |= dict.fromkeys("abcde", "y" * (7 << 20))
     import_records()
-    output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", prefix)
+    output = cluster.run_client_command("restore", tmp_path / "backup", "--prefix", prefix,
+                                        CLIENTS_ARE_STOPPED)
     assert output.endswith("in several requests.\n")
     assert export_records(cluster, prefix) == expected_records
     cluster.run_client_command("delete-prefix", prefix)

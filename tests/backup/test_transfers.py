@@ -3,6 +3,8 @@
 import concurrent.futures
 import json
 import subprocess
+import threading
+import time
 
 import pytest
 import tandemkv
@@ -189,7 +191,7 @@ def test_collections_survive_import_rollback_and_export(target, tmp_path):
     assert b"of which 0 differ" in get_output(target, *command, "--dry-run")
     get_output(target, "import", input_bytes=b'{"key":"guild","fields":{"friends":{"set":[1]}}}')
     assert json.loads(get_output(target, "export"))["fields"] == {"friends": {"set": ["1"]}}
-    differences = get_output(target, *command)
+    differences = get_output(target, *command, "--clients-are-stopped")
     assert b'"friends": set of 1 -> set of 3\n    - "1"\n    + ""\n' in differences
     assert b'    + "00007" -1\n' in differences and b"    + 4980 more\n" in differences
     assert json.loads(get_output(target, "export")) == record
@@ -462,3 +464,41 @@ def test_rollback_prints_no_difference_for_unchanged_lists(target, tmp_path):
     get_output(target, "backup", tmp_path / "backup")
     assert b"of which 0 differ" in get_output(target, "restore", tmp_path / "backup",
                                               "--key=lists", "--dry-run")
+
+
+def test_import_continues_its_requests_while_its_pipe_blocks(target):
+    def format_line(key, value):
+        return json.dumps({"key": key, "fields": {"save": value}}).encode() + b"\n"
+
+    with subprocess.Popen([BIN_DIRECTORY / "tandemkv", "import", "--config", target.config_path],
+                          env=target.environment, stdin=subprocess.PIPE) as importer:
+        # The second line ends the first record, and the blank ones fill a read of the pipe.
+        importer.stdin.write(format_line("first", "x" * 3000000) + format_line("second", "")
+                             + b"\n" * 65536)
+        importer.stdin.flush()
+        deadline = time.monotonic() + 50
+        while get_output(target, "scan", "first") == b"":
+            assert time.monotonic() < deadline, "the import has not sent its request"
+    assert importer.returncode == 0
+
+
+def test_import_replaces_a_record_that_clients_write_continuously(target):
+    has_written, is_stopped = threading.Event(), threading.Event()
+
+    def write_record(client):
+        session = client.open_session()
+        while not is_stopped.is_set():
+            session.execute_request(Request("causal").increment_field("auction", "bids", 1))
+            has_written.set()
+
+    with (tandemkv.Client(target.config_path, default_timeout=30) as client,
+          concurrent.futures.ThreadPoolExecutor() as pool):
+        futures = [pool.submit(write_record, client) for _ in range(4)]
+        try:
+            assert has_written.wait(30)
+            get_output(target, "import", input_bytes=b'{"key":"auction","fields":{"item":"axe"}}')
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()
+    assert get_output(target, "get", "auction", "item") == b"axe\n"

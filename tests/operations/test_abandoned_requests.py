@@ -104,16 +104,25 @@ def test_write_does_not_undo_a_later_command(cluster, first_name, second_name):
     assert ("bob" in expected_lines) == (second_name != "deletion")
 
 
-@pytest.mark.parametrize("name", ["import", "restore"])
-def test_write_of_interrupted_command_does_not_undo_a_later_write(cluster, name):
+@pytest.mark.parametrize("name, signal_number", [
+    ("import", signal.SIGTERM), ("restore", signal.SIGTERM), ("import", signal.SIGKILL),
+    ("restore", signal.SIGKILL), ("rollback", signal.SIGKILL)])
+def test_write_of_interrupted_command_does_not_undo_a_later_write(cluster, name, signal_number):
     # A client's first request has no term and is refused, so this record fills that request.
     for field in ("save", "replay"):
         cluster.run_client_command("set", "guild:1", field, "a" * 100000)
     commands = make_commands(cluster, "alice")
     cluster.run_client_command("set", "player:1", "owner", "bob")
-    with delay_request(cluster, b"alice", *commands[name], signal_number=signal.SIGTERM):
+    with delay_request(cluster, b"alice", *commands[name], signal_number=signal_number):
         cluster.run_client_command("set", "player:1", "owner", "carol")
     assert cluster.run_client_command("get", "player:1", "owner") == "carol\n"
+
+
+def test_import_repeats_a_request_whose_record_was_written_meanwhile(cluster):
+    commands = make_commands(cluster, "alice")
+    with delay_request(cluster, b"alice", *commands["import"], is_killed=False):
+        cluster.run_client_command("set", "player:1", "owner", "bob")
+    assert cluster.run_client_command("get", "player:1", "owner") == "alice\n"
 
 
 @pytest.mark.parametrize("name", ["import", "rollback"])

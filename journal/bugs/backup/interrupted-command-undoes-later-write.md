@@ -11,7 +11,6 @@ So the signal handler replaces the process image, which ends them all, and the n
 
 **Cost.** An interrupted command ends after a fence, or with a warning after 10 s. A second signal ends it at once.
 
-**Left.** A command that gets SIGKILL or loses its machine cannot fence, so its requests stay as any crashed client's until the next such command. A deadline in each request would only bound that time.
-A condition on each record's version would close the gap, at a second round trip per batch. It was not built.
+**Later.** Conditions on versions cover [a command that is killed](killed-command-undoes-later-write.md).
 
 **Test.** `test_write_of_interrupted_command_does_not_undo_a_later_write` in `tests/operations/test_abandoned_requests.py`.
