@@ -144,8 +144,9 @@ Status ClusterSnapshot::attempt_marking(const std::vector<ShardId>& shards, bool
   }
   for (const ShardId shard : shards) {
     if (!shards_.contains(shard)) {
-      return make_node_error(fmt::format("shard {} has no leader{}", shard,
-                                         is_cut ? ", or an election has preceded the cut" : ""));
+      return make_node_error(fmt::format(
+          "shard {} has no leader that serves all of its records (see `tandemkv status`){}", shard,
+          is_cut ? ", or an election has preceded the cut" : ""));
     }
   }
   // A snapshot at the marker's position proves that the log up to the marker has committed.

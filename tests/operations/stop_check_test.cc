@@ -47,6 +47,24 @@ TEST_F(StopCheckTest, CountsUnhealthyVoterAndFaultyNodeAsMissing) {
   EXPECT_THAT(check_stop({1, 5}), testing::HasSubstr("would lack node 1, 4, 5"));
 }
 
+TEST_F(StopCheckTest, NeedsRemainingVoterWithLinksToMajority) {
+  create_status(7);
+  const auto cut_link = [&](std::size_t first, std::uint32_t second) {
+    status.nodes[first - 1].live_peers->erase(NodeId{second});
+  };
+  for (NodeStatus& node : status.nodes) {
+    node.live_peers.emplace();
+    for (const NodeStatus& peer : status.nodes) {
+      node.live_peers->insert(peer.id);
+    }
+  }
+  cut_link(3, 4);
+  EXPECT_EQ(check_stop({1, 2}), "");
+  cut_link(5, 3);
+  EXPECT_THAT(check_stop({1, 2}), testing::HasSubstr("shard 0: links among node 3, 4, 5 are down"));
+  EXPECT_EQ(check_stop({1}), "");
+}
+
 TEST_F(StopCheckTest, CountsTargetOfMoveBeforeItVotes) {
   create_status(7);
   EXPECT_EQ(check_stop({1, 2, 6}), "");

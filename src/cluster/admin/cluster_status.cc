@@ -366,6 +366,7 @@ ClusterStatus merge_reports(ClusterMap map, const NodeReports& reports) {
       continue;
     }
     item.boot_id = report->boot_id;
+    item.live_peers.emplace(report->live_peers.begin(), report->live_peers.end());
     item.version = report->process.version;
     item.certificate_expiry_time = report->process.certificate_expiry_time;
     item.feature_level = report->process.feature_level;

@@ -3,6 +3,7 @@
 // The reports of all nodes, merged. docs/operations.md describes the JSON form.
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -36,7 +37,8 @@ struct NodeStatus {
   std::string identity_problem;
   // Not in the JSON form.
   BootId boot_id = BootId::None;
-  bool is_faulty = false;  // It is unfit to lead, or its disk is full.
+  bool is_faulty = false;                      // It is unfit to lead, or its disk is full.
+  std::optional<std::set<NodeId>> live_peers;  // Absent unless it is up.
 };
 
 struct ShardStatus {

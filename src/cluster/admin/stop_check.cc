@@ -1,6 +1,7 @@
 #include "cluster/admin/stop_check.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/clock_peers.h"
 #include "common/check.h"
@@ -51,7 +52,7 @@ class StopCheck {
       return "a waiting move may give it a replica on another of these nodes; wait for the moves";
     }
     if (missing_nodes.size() <= tolerance) {
-      return {};
+      return check_links(shard, missing_nodes, tolerance - missing_nodes.size());
     }
     return fmt::format("it tolerates the loss of {} replicas, and would lack node {}{}", tolerance,
                        fmt::join(missing_nodes, ", "),
@@ -66,7 +67,7 @@ class StopCheck {
     const ClockPeers peers = choose_clock_peers(map_, node.id);
     std::set<NodeId> heard_clocks;
     for (const NodeId peer : peers.linked_nodes) {
-      if (remaining_nodes_.contains(peer)) {
+      if (remaining_nodes_.contains(peer) && has_link(node.id, peer)) {
         heard_clocks.insert(peers.clock_by_node.at(peer));
       }
     }
@@ -81,6 +82,34 @@ class StopCheck {
   }
 
  private:
+  // Precondition: both nodes remain.
+  [[nodiscard]] bool has_link(NodeId first, NodeId second) const {
+    const auto hears_peer = [&](NodeId node, NodeId peer) {
+      const std::optional<std::set<NodeId>>& peers = remaining_nodes_.at(node)->live_peers;
+      return !peers || peers->contains(peer);
+    };
+    return first == second || (hears_peer(first, second) && hears_peer(second, first));
+  }
+
+  // The leader's report shows only its own links. Its successor also needs a majority, so some
+  // remaining voter may lack at most spare_count of the others.
+  [[nodiscard]] std::string check_links(const ShardStatus& shard,
+                                        const std::vector<NodeId>& missing_nodes,
+                                        std::size_t spare_count) const {
+    std::vector<NodeId> voters = shard.voters;
+    std::erase_if(voters,
+                  [&](NodeId voter) { return std::ranges::count(missing_nodes, voter) != 0; });
+    const auto reaches_majority = [&](NodeId candidate) {
+      const auto is_cut_off = [&](NodeId voter) { return !has_link(candidate, voter); };
+      return std::cmp_less_equal(std::ranges::count_if(voters, is_cut_off), spare_count);
+    };
+    if (voters.empty() || std::ranges::any_of(voters, reaches_majority)) {
+      return {};
+    }
+    return fmt::format("links among node {} are down, so none of them would reach a majority",
+                       fmt::join(voters, ", "));
+  }
+
   const ClusterMap& map_;
   const std::set<NodeId>& stopping_nodes_;
   const bool has_waiting_moves_;
