@@ -99,6 +99,7 @@ namespace TandemKV
         RemoveMember = 10,
         SetElement = 11,
         RemoveElement = 12,
+        Add = 13,
     }
 
     /// <summary>The type of a field.</summary>

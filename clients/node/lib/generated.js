@@ -94,6 +94,7 @@ const ChangeKind = Object.freeze({
   RemoveMember: 10,
   SetElement: 11,
   RemoveElement: 12,
+  Add: 13,
 });
 exports.ChangeKind = ChangeKind;
 

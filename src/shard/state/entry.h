@@ -22,7 +22,7 @@ namespace tandemkv {
 // The comments name the contents of Entry::detail. No kind exceeds entry_kind_mask.
 enum class EntryKind : std::uint8_t {
   // These have a request id.
-  CausalWrite = 1,
+  CausalWrite = 1,  // The overlapping_additions of StrongWriteDetail.
   StrongWrite = 2,  // StrongWriteDetail.
   Prepare = 3,      // PrepareDetail. Only a failure can have effects (I7).
   Cancel = 4,
@@ -77,11 +77,14 @@ struct Entry {
 struct StrongWriteDetail {
   Epoch epoch = Epoch::None;  // The request's, in a replay entry (E3).
   std::vector<ShardId> participants;
-  std::string_view shared_outcome;  // I5.
+  std::string_view shared_outcome;         // I5.
+  std::string_view overlapping_additions;  // T13. Encoded Effects.
 
   static void visit_fields(auto& self, auto& visit) {
+    const bool has_additions = !self.overlapping_additions.empty();
     visit(self.epoch, self.participants);
-    visit.visit_added_if(!self.shared_outcome.empty(), self.shared_outcome);
+    visit.visit_added_if(!self.shared_outcome.empty() || has_additions, self.shared_outcome);
+    visit.visit_added_if(has_additions, self.overlapping_additions);
   }
 };
 
@@ -127,11 +130,14 @@ struct CutDetail {
 
 struct DecisionDetail {
   TransactionId transaction;
-  bool discards_vote = false;  // T4: the abort of a prepare whose result is kept.
+  bool discards_vote = false;              // T4: the abort of a prepare whose result is kept.
+  std::string_view overlapping_additions;  // T13. Encoded Effects.
 
   static void visit_fields(auto& self, auto& visit) {
+    const bool has_additions = !self.overlapping_additions.empty();
     visit(self.transaction);
-    visit.visit_added_if(self.discards_vote, self.discards_vote);
+    visit.visit_added_if(self.discards_vote || has_additions, self.discards_vote);
+    visit.visit_added_if(has_additions, self.overlapping_additions);
   }
 };
 
