@@ -22,17 +22,21 @@ bool is_needed_for_confirmation(const ProgressTracker& progress, NodeId node) {
 }
 
 // D4. If one of three voters silently differs, the two that remain after the move could not tell
-// which one. A repair does not wait, nor does the drain of an unfit node, which would delay the
-// scrub.
+// which one. A repair does not wait. The scrub can omit one unfit follower, but would wait for a
+// second one, or for an unfit leader.
 bool awaits_confirmation(const RaftEnvironment& environment, const ProgressTracker& progress,
                          NodeId learner) {
   const auto is_intact_voter = [&](const FollowerLink& link) {
     return link.is_voter && (progress.is_ready(link) || progress.is_available(link)) &&
-           progress.get_condition(link) == CellCondition::Intact &&
-           environment.peers.get_peer(link.node).fitness == Fitness::Fit;
+           progress.get_condition(link) == CellCondition::Intact;
+  };
+  const auto is_unfit_voter = [&](const FollowerLink& link) {
+    return link.is_voter && environment.peers.get_peer(link.node).fitness != Fitness::Fit;
   };
   return progress.find_link(learner)->condition == CellCondition::Unconfirmed &&
-         absl::c_count_if(progress.get_links(), is_intact_voter) == 3;
+         absl::c_count_if(progress.get_links(), is_intact_voter) == 3 &&
+         absl::c_count_if(progress.get_links(), is_unfit_voter) <= 1 &&
+         environment.peers.get_peer(environment.node_id).fitness == Fitness::Fit;
 }
 
 // Promotes a learner, or else removes the surplus voter, if enough ready voters remain to commit.

@@ -104,6 +104,16 @@ bool Raft::reject_leader(NodeId leader, Term term) {
   return step_down();
 }
 
+bool Raft::accept_snapshot_log(NodeId sender, Term term, const std::vector<Position>& term_starts,
+                               LogIndex last_index) {
+  const LogIndex index = std::min(state_.get_commit_index(), last_index);
+  if (state_.get_log().find_common_index(term_starts, index) == index) {
+    return true;
+  }
+  reject_leader(sender, term);
+  return false;
+}
+
 RaftEvents Raft::handle_leader_contact(NodeId sender, Term term) {
   if (term < state_.get_term()) {
     environment_.peers.send_message(

@@ -50,6 +50,10 @@ class Raft {
   void exclude_old_disk();
   // V12: excludes and erases the replica. Precondition: it has a log conflict, and does not lead.
   void discard_conflicting_log();
+  // V12: rejects sender, and returns false, if the log of its snapshot contradicts a committed
+  // entry. Precondition: is_following(term).
+  bool accept_snapshot_log(NodeId sender, Term term, const std::vector<Position>& term_starts,
+                           LogIndex last_index);
   // L4: as RaftState::discard_entries. A leader resigns, which the caller handles like the event
   // has_lost_leadership.
   void discard_entries(LogIndex index, View applied_view);

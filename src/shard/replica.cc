@@ -261,6 +261,14 @@ void Replica::handle_message(NodeId sender, const SnapshotChunk& message) {
   if (message.has_hash_mismatch) {
     integrity_.record_unlogged_mismatch(sender);
   }
+  if (!message.metadata.empty()) {
+    if (const auto metadata = decode_trusted<ShardMetadata>(message.metadata);
+        !raft_.accept_snapshot_log(sender, message.term, metadata.term_starts,
+                                   metadata.position.index)) {
+      end_snapshot_reception();
+      return;
+    }
+  }
   if (snapshot_receiver_ && snapshot_receiver_->get_transfer_id() < message.transfer_id) {
     end_snapshot_reception();
   }

@@ -73,6 +73,10 @@ std::function<void()> store_children(const ShardEnvironment& environment, Replic
       Replica& replica = replicas.finish_creation(child.shard);
       replica.get_state().recover_metadata(child.metadata);
       replica.get_integrity().decode_state(integrity);
+      // D8: the parent may have found damage while the batch was being written.
+      if (parent.get_integrity().has_damage()) {
+        replica.get_integrity().record_damage(parent.get_integrity().get_condition());
+      }
       replica.get_raft().start_child(parent.get_leader() != nullptr);
     }
   };

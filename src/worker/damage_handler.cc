@@ -44,10 +44,34 @@ void DamageHandler::mark_replica(Replica& replica, CellCondition condition,
   }
 }
 
-void DamageHandler::mark_outvoted_replica(Replica& replica) {
+// A child that does not exist yet inherits the condition, in store_children.
+void DamageHandler::mark_diverged_cells(Replica& replica, LogIndex index, std::string_view cause) {
+  mark_replica(replica, CellCondition::Diverged, cause);
+  const ShardTable& shards = environment_.shards;
+  for (const SplitRecord& split : replica.get_state().get_committed().get_split().children) {
+    if (split.index < index) {
+      continue;
+    }
+    // The node's table may not have the child yet.
+    std::vector<ShardId> descendants = {shards.get_child(split.number)};
+    if (shards.has_shard(descendants.front())) {
+      descendants = shards.list_descendants(descendants.front());
+    }
+    for (const ShardId shard : descendants) {
+      if (Replica* const descendant = replicas_.find_replica(shard);
+          descendant != nullptr && descendant->get_state().get_cache().get_generation_prefix() ==
+                                       replica.get_state().get_cache().get_generation_prefix()) {
+        mark_replica(*descendant, CellCondition::Diverged,
+                     fmt::format("it has cells of shard {}, and {}", replica.get_shard(), cause));
+      }
+    }
+  }
+}
+
+void DamageHandler::mark_outvoted_replica(Replica& replica, LogIndex marker_index) {
   COVER_BRANCH("D3_replica_diverged");
-  mark_replica(replica, CellCondition::Diverged,
-               "its state hash differs from that of the other replicas");
+  mark_diverged_cells(replica, marker_index,
+                      "its state hash differs from that of the other replicas");
 }
 
 void DamageHandler::run_timers() {
@@ -56,8 +80,8 @@ void DamageHandler::run_timers() {
   }
   for (Replica* const replica : replicas_.get_replicas()) {
     if (const LogIndex index = replica->take_bad_applied_index(); index != 0) {
-      mark_replica(*replica, CellCondition::Diverged,
-                   fmt::format("its applied entry at index={} has a wrong checksum", index));
+      mark_diverged_cells(*replica, index,
+                          fmt::format("its applied entry at index={} has a wrong checksum", index));
     }
   }
 }
@@ -71,7 +95,7 @@ void DamageHandler::apply_verdict(Replica& replica, const ScrubRequest& verdict,
     replica.get_integrity().record_confirmation(verdict.verdict_time_ms, marker_index);
     write_diverged_generation(replica, 0);
   } else if (is_agreed) {
-    mark_outvoted_replica(replica);
+    mark_outvoted_replica(replica, marker_index);
   }
   replica.get_integrity().apply_unlogged_verdict(verdict.hash_mismatch, verdict.has_all_members);
 }

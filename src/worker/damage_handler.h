@@ -19,7 +19,7 @@ class DamageHandler {
   // The replica's leader then rebuilds it (D2). Precondition: is_damaged(condition).
   void mark_replica(Replica& replica, CellCondition condition, std::string_view cause);
   // D3: its hash is not the agreed one.
-  void mark_outvoted_replica(Replica& replica);
+  void mark_outvoted_replica(Replica& replica, LogIndex marker_index = 0);
   // hash is that of the replica's present generation at marker_index (D3).
   void apply_verdict(Replica& replica, const ScrubRequest& verdict, std::uint64_t hash,
                      LogIndex marker_index);
@@ -31,6 +31,8 @@ class DamageHandler {
   bool take_node_key_damage() { return std::exchange(has_node_key_damage_, false); }
 
  private:
+  // D8: marks replica as diverged, and its descendants that have taken over its cells since index.
+  void mark_diverged_cells(Replica& replica, LogIndex index, std::string_view cause);
   void handle_failed_read(std::string_view key, const Status& error);
   void rewrite_metadata();
 

@@ -100,12 +100,15 @@ void log_difference(Replica& replica, const HashMismatch& difference, bool is_ag
   }
 }
 
-// D4: a move waits for this scrub, and may be meant to relieve a slow disk. The hash of its source
-// cannot change a verdict on which all others agree, among them two intact replicas.
-void omit_departing_member(const Replica& replica, ScrubReplies& replies) {
+// D4: a move waits for this scrub, and may be meant to relieve a slow disk. The hash of its source,
+// or of an unfit member, cannot change a verdict on which all others agree, among them two intact
+// replicas.
+void omit_slow_member(const ShardEnvironment& environment, const Replica& replica,
+                      bool is_awaited_by_move, ScrubReplies& replies) {
   const auto departing = absl::c_find_if(replies, [&](const auto& item) {
     return item.second.stage < ScrubStage::Hashed &&
-           !replica.get_raft_state().is_placed(item.first);
+           (!replica.get_raft_state().is_placed(item.first) ||
+            (is_awaited_by_move && environment.peers.get_peer(item.first).fitness != Fitness::Fit));
   });
   if (departing == replies.end() ||
       departing->first == replica.get_raft_state().get_leader_node()) {
@@ -266,12 +269,19 @@ void ScrubCoordinator::advance_scrub() {
     scrub_.reset();
     return;
   }
+  // D8. A difference could be in the cells of the child, whose log would not record it. The child
+  // inherits the reason for this scrub, so both shards are scrubbed next.
+  if (scrub.marker_index != 0 && !scrub.request.has_verdict &&
+      replica.get_leader()->get_latest().get_split().index > scrub.marker_index) {
+    scrub_.reset();
+    return;
+  }
   std::erase_if(scrub.replies, [&](const auto& item) {
     return absl::c_none_of(leader->get_progress().get_links(), [&](const FollowerLink& link) {
       return link.node == item.first && can_take_part(replica, link);
     });
   });
-  omit_departing_member(replica, scrub.replies);
+  omit_slow_member(environment_, replica, scrub.is_awaited_by_move, scrub.replies);
   const auto have_all_reached = [&](ScrubStage stage) {
     return absl::c_all_of(scrub.replies,
                           [&](const auto& item) { return item.second.stage >= stage; });

@@ -897,6 +897,16 @@ TEST_F(SlowHashScenario, MoveDoesNotWaitForUnfitVoter) {
   expect_prompt_move(*followers[1]);
 }
 
+TEST_F(SlowHashScenario, MoveBesideUnfitVoterWaitsForConfirmation) {
+  const std::vector<SimulatedNode*> followers = get_followers();
+  followers[0]->get_storage().set_extra_latency(DiskOperation::Read, 20s);
+  wait_until("the voter is unfit", [&] {
+    return followers[0]->get_node().get_fitness_monitor().get_fitness() != Fitness::Fit;
+  });
+  expect_prompt_move(*followers[1]);
+  EXPECT_EQ(get_condition(cluster_->get_nodes().back()), CellCondition::Intact);
+}
+
 TEST_F(SlowHashScenario, MoveDoesNotWaitForItsSource) {
   const SimulatedNode& source = *get_followers().back();
   filter_messages<ScrubReply>(FilterAction::Drop, [&](const Envelope& envelope, const auto& reply) {

@@ -44,6 +44,43 @@ TEST_F(UnstoredDivergenceScenario, OutlastsRestartAndEndsWithRebuild) {
   EXPECT_EQ(read_value("owner"), "player:42");
 }
 
+class SnapshotConflictScenario : public ScenarioTest {};
+
+// V12: the leader's log has another term at the follower's commit index.
+TEST_F(SnapshotConflictScenario, FollowerKeepsCommittedLogThatSnapshotContradicts) {
+  options_.replica_count = 3;
+  start_cluster();
+  write_value("owner", "player:42");
+  SimulatedNode& node = *get_followers().front();
+  const std::uint32_t generation = node.get_state(first_shard).get_generation();
+  const Position start{Term{1000}, node.get_raft_state(first_shard).get_commit_index()};
+  const auto bytes = std::make_shared<std::string>();
+  rewrite_messages<SnapshotChunk>([=](SnapshotChunk& chunk) {
+    if (chunk.metadata.empty()) {
+      return false;
+    }
+    auto metadata = decode_trusted<ShardMetadata>(chunk.metadata);
+    if (metadata.term_starts.back() == start) {
+      return false;
+    }
+    metadata.term_starts.push_back(start);
+    chunk.metadata = *bytes = encode_to_string(metadata);
+    return true;
+  });
+
+  node.get_process().post_event([&] {
+    node.get_node().get_worker().get_damage_handler().mark_outvoted_replica(
+        *node.find_replica(first_shard));
+  });
+
+  wait_until("the follower rejects its leader",
+             [&] { return !node.get_raft_state(first_shard).get_log_conflicts().empty(); });
+  EXPECT_EQ(node.get_state(first_shard).get_generation(), generation);
+  get_network().end_faults();
+  node.stop_process(Failure::ProcessCrash);
+  node.start_process();
+}
+
 class RebuildCommandScenario : public ScenarioTest {};
 
 TEST_F(RebuildCommandScenario, DeclarationOutlastsPowerLossAfterItsReply) {

@@ -485,5 +485,56 @@ TEST_P(SplitPowerLossScenario, EveryReplicaCreatesTheChildOnce) {
 INSTANTIATE_TEST_SUITE_P(Delays, SplitPowerLossScenario,
                          testing::Values(0, 1, 2, 3, 4, 6, 8, 12, 20, 30, 50));
 
+// D8.
+TEST_F(SplitScenario, EndsScrubOfParentAndScrubsBothShards) {
+  options_.settings.scrub_interval = 15s;
+  start_with_records();
+  std::optional<ScrubId> scrub_id;
+  const FilterId filter =
+      filter_messages<ScrubReply>(FilterAction::Drop, [&](const Envelope&, const auto& reply) {
+        if (reply.shard != first_shard || reply.stage != ScrubStage::Hashed) {
+          return false;
+        }
+        scrub_id = reply.id;
+        return true;
+      });
+  wait_until(
+      "a replica has its hash", [&] { return scrub_id.has_value(); }, 60s);
+  const auto verdict_count =
+      count_messages<ScrubRequest>([id = *scrub_id](const Envelope&, const auto& request) {
+        return request.shard == first_shard && request.id == id && request.has_verdict;
+      });
+
+  split_shard();
+  get_network().remove_filter(filter);
+
+  for (const ShardId shard : {first_shard, child_shard}) {
+    const CellIntegrity& integrity = wait_for_leader(shard).find_replica(shard)->get_integrity();
+    wait_until("a scrub confirms the shard", [&] { return integrity.get_scrub_time_ms() != 0; });
+  }
+  EXPECT_EQ(*verdict_count, 0);
+}
+
+// D8.
+TEST_F(SplitScenario, DivergenceMarksOnlyChildrenThatWereCreatedLater) {
+  start_with_records();
+  split_shard();
+  SimulatedNode& node = *get_followers().front();
+  Replica& parent = *node.find_replica(first_shard);
+  const CellIntegrity& child = node.find_replica(child_shard)->get_integrity();
+  const LogIndex split_index = parent.get_state().get_committed().get_split().index;
+
+  run_in_node(node, [&] {
+    DamageHandler& handler = node.get_node().get_worker().get_damage_handler();
+    handler.mark_outvoted_replica(parent, split_index + 1);
+    EXPECT_EQ(child.get_condition(), CellCondition::Intact);
+    handler.mark_outvoted_replica(parent, split_index - 1);
+    EXPECT_EQ(child.get_condition(), CellCondition::Diverged);
+  });
+
+  wait_until("the child is rebuilt",
+             [&] { return child.get_condition() == CellCondition::Intact; });
+}
+
 }  // namespace
 }  // namespace tandemkv::simulator
