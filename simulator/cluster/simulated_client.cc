@@ -71,7 +71,7 @@ checker::HistoryRecorder& SimulatedClient::get_recorder(SessionId session) {
 SessionId SimulatedClient::import_session(const SessionToken& token) {
   const SessionId session = open_session();
   process_.post_event([this, session, token] {
-    core_->import_token(token.contents);
+    core_->import_token(session, token.contents);
     get_recorder(session).record_import(scheduler_.take_timestamp(), {number_, session},
                                         token.handoff_id);
   });

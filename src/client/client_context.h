@@ -9,6 +9,7 @@
 
 #include "client/client_metrics.h"
 #include "client/interruption.h"
+#include "client/session_token.h"
 #include "client/timer_queue.h"
 #include "common/rate_limited_log.h"
 #include "common/shard_table.h"
@@ -42,6 +43,7 @@ struct ClientContext {
   Status replacement_error;   // Set while another cluster answers in the place of that one.
   Status rollback_error;      // N6: once set, every request fails with it.
   Epoch epoch = Epoch::None;  // E1: the highest that this client has seen.
+  ServedTerm served_term;     // N6: the last that this client has learnt of, for its tokens.
   // J1: the highest that a node has reported.
   ClusterVersion cluster_version = min_cluster_version;
   bool is_closed = false;  // No further request may start.

@@ -214,14 +214,19 @@ void ClientCore::set_interruption_handler(InterruptionHandler handler) {
 }
 
 SessionToken ClientCore::make_token() const {
-  return {implementation_->context.cluster_id, implementation_->context.epoch};
+  const ClientContext& context = implementation_->context;
+  return {context.cluster_id, context.epoch,
+          context.has_cluster_version(5) ? context.served_term : ServedTerm()};
 }
 
 Status ClientCore::check_token(const SessionToken& token) const {
   return check_token_cluster(token.cluster_id, implementation_->context.cluster_id);
 }
 
-void ClientCore::import_token(const SessionToken& token) { raise_epoch(token.epoch); }
+void ClientCore::import_token(SessionId session, const SessionToken& token) {
+  raise_epoch(token.epoch);
+  implementation_->scheduler.require_term(session, token.served_term);
+}
 
 void ClientCore::subscribe_key(SubscriptionId id, std::string key, NotificationCallback callback) {
   std::unique_ptr<SubscriptionTable>& subscriptions = implementation_->subscriptions;

@@ -72,8 +72,8 @@ class ClientCore {
   [[nodiscard]] SessionToken make_token() const;
   // Fails if token is known to be of another cluster. Any thread may call it.
   [[nodiscard]] Status check_token(const SessionToken& token) const;
-  // Precondition: check_token has accepted token.
-  void import_token(const SessionToken& token);
+  // Precondition: check_token has accepted token. It replaces an earlier token of session.
+  void import_token(SessionId session, const SessionToken& token);
 
   // R11, for shards and all that were split from them (SP9). It also raises the epoch to that of
   // each shard's present leader (E4). Precondition: shards is not empty.

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "client/session_token.h"
 #include "common/check.h"
 #include "common/types.h"
 #include "wire/messages.h"
@@ -28,11 +29,29 @@ inline bool contradicts_leader(const ShardInfo& info, TermLeader known_leader) {
 }
 
 // N6: an election can fail on the copy, whose committed log then passes over logged_term.
-inline bool omits_logged_term(const ShardInfo& info, Term logged_term) {
+// info is a ShardInfo or a LeaderHistory.
+bool omits_logged_term(const auto& info, Term logged_term) {
   return info.logged_term > logged_term && !info.recent_leaders.empty() &&
          info.recent_leaders.front().term < logged_term &&
          find_leader_boot_id(info.recent_leaders, logged_term) == BootId::None;
 }
+
+// The members of the same names of the ShardInfo with the highest logged_term.
+struct LeaderHistory {
+  // Returns whether the shard has had served, or nothing if only a later ShardInfo can tell. A term
+  // that precedes all of recent_leaders cannot be checked, and counts as present.
+  [[nodiscard]] std::optional<bool> has_term(const ServedTerm& served) const {
+    if (const BootId boot_id = find_leader_boot_id(recent_leaders, served.term);
+        boot_id != BootId::None) {
+      return boot_id == served.leader_boot_id;
+    }
+    return logged_term > served.term ? std::optional(!omits_logged_term(*this, served.term))
+                                     : std::nullopt;
+  }
+
+  TermLeaders recent_leaders;
+  Term logged_term = Term::None;
+};
 
 // N6: detects that the disks of a shard were put back to a copy from before the client's view.
 // A quorum has stored the term of that view, so otherwise some voter reports that term or a later

@@ -10,8 +10,8 @@
 
 namespace tandemkv {
 
-SessionScheduler::SessionScheduler(ClientContext& context, const ShardRouter& router,
-                                   ShardCaller& caller, RequestIds& ids)
+SessionScheduler::SessionScheduler(ClientContext& context, ShardRouter& router, ShardCaller& caller,
+                                   RequestIds& ids)
     : context_(context),
       router_(router),
       caller_(caller),
@@ -34,6 +34,9 @@ void SessionScheduler::release_if_idle(SessionState& session) {
       session.unresolved_task == nullptr &&
       (session.is_closed ||
        (session.lost_writes.empty() && session.undelivered_interruptions.empty()))) {
+    if (session.is_closed) {
+      required_terms_.erase(session.id);
+    }
     session.lost_writes = {};
     session.undelivered_interruptions.clear();
     sessions_.erase(session.id);
@@ -41,10 +44,19 @@ void SessionScheduler::release_if_idle(SessionState& session) {
   }
 }
 
+void SessionScheduler::require_term(SessionId id, const ServedTerm& served) {
+  required_terms_.erase(id);
+  if (served.is_set()) {
+    required_terms_[id] = served;
+  }
+}
+
 void SessionScheduler::close_session(SessionId id) {
   if (const auto found = sessions_.find(id); found != sessions_.end()) {
     found->second->is_closed = true;
     release_if_idle(*found->second);
+  } else {
+    required_terms_.erase(id);
   }
 }
 
@@ -184,6 +196,8 @@ void SessionScheduler::advance_task(Task& task) {
     fail_task(task, context_.rollback_error);
   } else if (context_.is_closed) {
     fail_task(task, {ErrorCode::Unavailable, "the client was closed"});
+  } else if (!required_terms_.empty() && is_first && !verify_required_term(task)) {
+    return;
   } else if (context_.get_time() >= task.deadline) {
     fail_task(task, {ErrorCode::Unavailable,
                      session.unresolved_task != nullptr
@@ -202,6 +216,35 @@ void SessionScheduler::advance_task(Task& task) {
   } else {
     start_calls(task);
   }
+}
+
+// N6. A copy that has not reached the term looks like a lagging replica, so the request times out.
+bool SessionScheduler::verify_required_term(Task& task) {
+  constexpr Duration check_interval = std::chrono::milliseconds(1);
+  const auto item = required_terms_.find(task.session->id);
+  if (item == required_terms_.end()) {
+    return true;
+  }
+  const ServedTerm served = item->second;
+  const std::optional<bool> is_present = router_.verify_term(served);
+  const Instant now = context_.get_time();
+  if (is_present.value_or(false)) {
+    required_terms_.erase(task.session->id);
+    return true;
+  }
+  if (!is_present.has_value() && !context_.replacement_error.is_ok()) {
+    fail_task(task, context_.replacement_error);
+  } else if (is_present.has_value() || now >= task.deadline) {
+    fail_task(task,
+              make_error(is_present ? ErrorCode::InvalidArgument : ErrorCode::Unavailable,
+                         "the cluster {} replaced by a copy from before the session token: no "
+                         "replica of shard {} has shown the token's leader of term {}",
+                         is_present ? "was" : "is unreachable, or was", served.shard, served.term));
+  } else {
+    const Duration delay = std::max(check_interval, (now - task.submission_time) / 8);
+    context_.timers.schedule_at(task.timer, std::min(task.deadline, now + delay));
+  }
+  return false;
 }
 
 // SP4. Precondition: no attempt of the old plan can take effect.

@@ -19,7 +19,7 @@ namespace tandemkv {
 // unreported loss or an undelivered interruption, so idle sessions cost no memory.
 class SessionScheduler final : private WriteListener {
  public:
-  SessionScheduler(ClientContext& context, const ShardRouter& router, ShardCaller& caller,
+  SessionScheduler(ClientContext& context, ShardRouter& router, ShardCaller& caller,
                    RequestIds& ids);
 
   WriteTracker& get_write_tracker() { return tracker_; }
@@ -32,6 +32,8 @@ class SessionScheduler final : private WriteListener {
                     Delivery delivery);
   void refuse_request(SessionId session, RequestNumber number, Status error, ReplyCallback callback,
                       Delivery delivery);
+  // N6: no request of the session starts until the cluster shows served. Replaces an earlier one.
+  void require_term(SessionId id, const ServedTerm& served);
   void acknowledge_reply(SessionId id, RequestNumber number);
   void close_session(SessionId id);
   // Makes every request that has no call in flight run at the next opportunity.
@@ -110,6 +112,8 @@ class SessionScheduler final : private WriteListener {
            task.plan.kind != RequestKind::Flush &&
            task.plan.shard != context_.shards.get_metadata_shard();
   }
+  // Returns false if it has failed or postponed task.
+  bool verify_required_term(Task& task);
   void plan_task_again(Task& task);
   bool admit_task(Task& task);
   [[nodiscard]] static bool needs_resolution(const Task& task);
@@ -141,12 +145,13 @@ class SessionScheduler final : private WriteListener {
   void handle_lost_writes(SessionId id, const std::vector<RequestNumber>& numbers) override;
 
   ClientContext& context_;
-  const ShardRouter& router_;
+  ShardRouter& router_;
   ShardCaller& caller_;
   RequestPlanner planner_;
   WriteTracker tracker_;
   TransactionCoordinator coordinator_;
   absl::flat_hash_map<SessionId, SessionState*> sessions_;
+  absl::flat_hash_map<SessionId, ServedTerm> required_terms_;  // Those that are not verified.
   SlotPool<SessionState> session_pool_;
   SlotPool<Task> task_pool_;
   std::size_t unanswered_count_ = 0;

@@ -225,6 +225,9 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
     return;
   }
   route.logged_term = std::max(route.logged_term, info.logged_term);
+  if (!info.recent_leaders.empty() && info.logged_term >= route.leader_history.logged_term) {
+    route.leader_history = {info.recent_leaders, info.logged_term};
+  }
   update_watch(route, sender, info);
   if (!info.advice.empty()) [[unlikely]] {
     route.advice = fmt::format("; node {} {}", sender.node, info.advice);
@@ -279,10 +282,36 @@ void ShardRouter::handle_shard_info(NodeLink& sender, const ShardInfo& info) {
   }
 }
 
+// N6. A leader serves only after its TermLeader entry has committed.
+void ShardRouter::record_served_term(ShardId shard) {
+  ShardRoute& route = routes_[to_integer(shard)];
+  if (route.leader_boot_id != BootId::None) {
+    route.logged_term = std::max(route.logged_term, route.term);
+    context_.served_term = {shard, route.term, route.leader_boot_id};
+  }
+}
+
+std::optional<bool> ShardRouter::verify_term(const ServedTerm& served) {
+  // SP8: any lookup returns the splits that the table lacks.
+  const ShardId shard = context_.shards.has_shard(served.shard) ? served.shard : ShardId{};
+  const ShardRoute& route = get_route(shard);
+  const std::optional<bool> is_present =
+      shard == served.shard ? route.leader_history.has_term(served) : std::nullopt;
+  if (!is_present.has_value() && context_.get_time() >= route.next_lookup_time) {
+    send_next_lookup(shard);
+  } else if (is_present.value_or(false) && !context_.served_term.is_set()) {
+    context_.served_term = served;
+  }
+  return is_present;
+}
+
 void ShardRouter::observe_reply(NodeLink& sender, const ClientReply& reply) {
   ShardRoute& route = routes_[to_integer(reply.shard)];
   const Instant now = context_.get_time();
   if (reply.term == route.term) {
+    if (route.commit_index == 0 && reply.commit_index != 0) [[unlikely]] {
+      record_served_term(reply.shard);
+    }
     route.commit_index = std::max(route.commit_index, reply.commit_index);
   }
   if (reply.client_expiry_seconds != 0) {

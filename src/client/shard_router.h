@@ -27,8 +27,9 @@ struct ShardRoute {
   std::vector<NodeLink*> voters;     // Of view. Empty while view is unset.
   std::vector<NodeLink*> placement;  // From a cluster map; only a target of lookups.
   ClientId client_floor;
-  Term logged_term = Term::None;  // N6: the highest ShardInfo::logged_term.
-  LogIndex commit_index = 0;      // R10: the highest in the replies of term.
+  Term logged_term = Term::None;  // N6: the highest whose TermLeader entry has committed.
+  LeaderHistory leader_history;
+  LogIndex commit_index = 0;  // R10: the highest in the replies of term.
 
   std::uint32_t call_count = 0;  // Calls that need the leader. With none, there are no lookups.
   bool is_used = false;   // It has had a call. A node also describes shards without being asked.
@@ -83,6 +84,9 @@ class ShardRouter {
   // Asks a replica at once, so that handle_shard_outage follows if the outage still lasts.
   void confirm_outage(ShardId shard);
 
+  // N6: as LeaderHistory::has_term. Without a result, it asks a replica.
+  std::optional<bool> verify_term(const ServedTerm& served);
+
   // Adds a route for each new shard of the context's table. A child that placement lacks starts on
   // the nodes of its parent.
   void add_routes(const std::vector<std::vector<NodeId>>& placement);
@@ -99,6 +103,7 @@ class ShardRouter {
   void handle_link_failure(NodeLink& link);
 
  private:
+  void record_served_term(ShardId shard);
   void update_watch(ShardRoute& route, NodeLink& sender, const ShardInfo& info);
   void end_watch(ShardRoute& route);
   void check_route(ShardId shard);

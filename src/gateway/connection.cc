@@ -526,10 +526,13 @@ Task<Reply> Connection::await_resolution(ProcedureContext& context) {
 // A flush conflicts with every write that precedes it. Without a fence_round, nothing else stops
 // those.
 void Connection::flush_writes() {
+  const std::optional<SessionToken>& token = plans_.front().imported_token;
   const std::optional<SessionId> session =
-      plans_.front().is_import ? std::nullopt
-                               : services_.environment.unresolved_writes.find_write(state_);
+      token ? std::nullopt : services_.environment.unresolved_writes.find_write(state_);
   running_count_ = 1;
+  if (token) {
+    client_.import_token(state_.session, *token);
+  }
   client_.submit_flush(session.value_or(state_.session), ++last_request_number_,
                        [this, has_write = session.has_value()](const Reply& reply) {
                          if (has_write && reply.is_ok()) {
@@ -539,6 +542,7 @@ void Connection::flush_writes() {
                                plans_.front().fence_round,
                                [this](const Status& status) { handle_reply({status}); });
                          } else {
+                           client_.import_token(state_.session, {});  // Undoes a failed import.
                            handle_reply(reply);
                          }
                        });

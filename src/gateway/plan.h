@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/session_token.h"
 #include "common/types.h"
 #include "gateway/resp_writer.h"
 #include "tandemkv/reply.h"
@@ -94,7 +95,8 @@ struct Plan {
   bool spans_shards = false;
   bool has_mutation = false;
   bool is_watch = false;
-  bool is_import = false;  // Its flush waits for no indeterminate write.
+  // Of SESSION IMPORT, whose flush waits for no indeterminate write.
+  std::optional<SessionToken> imported_token;
   bool is_multi_block = false;
   bool has_idempotency_key = false;
   bool refuses_repeat = false;           // APPLY ID key NX: a repeat of a success gets DUPLICATE.

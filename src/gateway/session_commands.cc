@@ -44,8 +44,8 @@ void translate_import(Command& command, std::string_view text) {
     command.set_error("ERR " + status.message);
     return;
   }
-  client.import_token(*token);
-  command.plan.is_import = true;
+  client.raise_epoch(token->epoch);
+  command.plan.imported_token = *token;
   command.plan.action = Plan::Action::FlushSession;
   command.plan.format_reply = [](Results /*results*/, RespWriter& writer) {
     writer.write_status("OK");

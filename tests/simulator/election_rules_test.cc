@@ -77,6 +77,59 @@ TEST_F(ElectionRuleScenario, ClientReportsRollbackIfLogOmitsItsTerm) {
             ErrorCode::InvalidArgument);
 }
 
+// N6: as above, but no ShardInfo has told the client that its term has committed.
+TEST_F(ElectionRuleScenario, ClientReportsRollbackIfLogOmitsTermOfItsReplies) {
+  options_.settings.leader_return_delay = 1min;
+  start_cluster();
+  const auto crash_leader = [&] {
+    wait_for_leader().stop_process(Failure::ProcessCrash);
+    wait_for_leader();
+    run_for(1s);
+  };
+  crash_leader();
+  const Term term = wait_for_leader().find_replica(first_shard)->get_term();
+  rewrite_messages<ShardInfo>([term](ShardInfo& info) {
+    if (info.logged_term == term) {
+      info.logged_term = Term::None;
+      return true;
+    }
+    return info.logged_term > term &&
+           std::erase_if(info.recent_leaders,
+                         [&](const TermLeader& leader) { return leader.term == term; }) > 0;
+  });
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Strong, "owner", "a")).is_ok());
+  crash_leader();
+
+  EXPECT_EQ(execute_request(session, make_get(Consistency::Strong, "owner")).status.code,
+            ErrorCode::InvalidArgument);
+}
+
+// N6: the tokens of other histories name another leader, or a term that the shard has not reached.
+TEST_F(ElectionRuleScenario, SessionFailsUnlessClusterHasTermOfItsToken) {
+  start_cluster();
+  const TestSession session = open_session();
+  ASSERT_TRUE(execute_request(session, make_set(Consistency::Strong, "owner", "a")).is_ok());
+  std::optional<SessionToken> token;
+  session.client->submit_export(session.id, [&](auto exported) { token = exported; });
+  wait_until("the session has a token", [&] { return token.has_value(); });
+  wait_for_leader().stop_process(Failure::ProcessCrash);
+  wait_for_leader();
+  SimulatedClient& client = cluster_->create_client({});
+  const auto read_with = [&](const ServedTerm& served) {
+    SessionToken copy = *token;
+    copy.contents.served_term = served;
+    return execute_request({&client, client.import_session(copy)},
+                           make_get(Consistency::Causal, "owner"))
+        .status.code;
+  };
+  const auto [shard, term, boot_id] = token->contents.served_term;
+
+  EXPECT_EQ(read_with({shard, term, get_successor(boot_id)}), ErrorCode::InvalidArgument);
+  EXPECT_EQ(read_with({shard, Term{1000}, boot_id}), ErrorCode::Unavailable);
+  EXPECT_EQ(read_with({shard, term, boot_id}), ErrorCode::Ok);
+}
+
 // N6: the client knows a view that never committed, and the next leader's replay is slow.
 TEST_F(ElectionRuleScenario, ClientReportsNoRollbackBeforeFirstViewOfLaterTerm) {
   options_.settings.leader_return_delay = 1min;

@@ -198,11 +198,13 @@ Result<Session> Client::import_session(std::string_view token) {
   const Result<SessionToken> decoded = decode_session_token(
       token,
       std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()));
-  Status status = decoded.is_ok() ? runtime_->import_token(*decoded) : decoded.get_status();
+  const SessionId id = runtime_->allocate_session_id();
+  Session session{runtime_, id};
+  Status status = decoded.is_ok() ? runtime_->import_token(id, *decoded) : decoded.get_status();
   if (!status.is_ok()) {
     return status;
   }
-  return open_session();
+  return session;
 }
 
 Status Client::fence_shards(const std::vector<std::uint32_t>& shards,

@@ -266,14 +266,14 @@ void ClientRuntime::close_session(SessionId session) {
   }
 }
 
-Status ClientRuntime::import_token(const SessionToken& token) {
+Status ClientRuntime::import_token(SessionId session, const SessionToken& token) {
   const std::unique_lock lock = lock_state();
   if (is_closed_) {
     return {};
   }
   Status status = core_->check_token(token);
   if (status.is_ok()) {
-    run_on_loop([this, token] { core_->import_token(token); });
+    run_on_loop([this, session, token] { core_->import_token(session, token); });
   }
   return status;
 }

@@ -62,7 +62,7 @@ class ClientRuntime {
                                Delivery delivery, bool is_blocking = false);
   void acknowledge_reply(SessionId session, RequestNumber number);
   void close_session(SessionId session);
-  Status import_token(const SessionToken& token);
+  Status import_token(SessionId session, const SessionToken& token);
   // Callable only from the callback of a successful request.
   [[nodiscard]] SessionToken make_token() const { return core_->make_token(); }
 

@@ -191,6 +191,11 @@ TEST(SessionTokenTest, AcceptsOnlyIntactTokenOfSameCluster) {
                    .is_ok());
 }
 
+TEST(SessionTokenTest, KeepsItsServedTerm) {
+  const SessionToken token{ClusterId{0xAB}, Epoch{42}, {ShardId{3}, Term{7}, BootId{UINT64_MAX}}};
+  EXPECT_EQ(*decode_session_token(encode_session_token(token), {}), token);
+}
+
 TEST(SessionTokenTest, AcceptsSuccessorOfHighestAcceptedEpochOneMillisecondLater) {
   constexpr Duration wall_time = 1'800'000'000s;
   const auto is_valid = [](std::uint64_t epoch, Duration time) {
