@@ -31,6 +31,7 @@ Commit `7050c8d` combines the development of 0.3.0, so the commits that entries 
 - [request-parts](protocol/request-parts.md): One place divides a request, and one table authorizes it
 - [fences](protocol/fences.md): Stopping the indeterminate writes of other gateways and of interrupted commands
 - [cluster-time](protocol/cluster-time.md): Deadlines that no single clock can move
+- [time-corrections](protocol/time-corrections.md): Correcting the times that a node has already written
 - [logged-cuts](protocol/logged-cuts.md): Consistent cuts that any reader of the logs can find
 - [leading-failures](protocol/leading-failures.md): The loser of a contested drop, with a key, in one round trip
 - [idle-client-ids](protocol/idle-client-ids.md): Idle clients keep their ids while the tables have space

@@ -1,5 +1,5 @@
 #include <absl/strings/escaping.h>
-#include <absl/time/clock.h>
+#include <absl/time/time.h>
 
 #include <algorithm>
 #include <csignal>
@@ -11,6 +11,7 @@
 #include "cli/change_json.h"
 #include "cli/part_option.h"
 #include "cluster/admin/change_round.h"
+#include "cluster/admin/cluster_time.h"
 #include "cluster/admin/map_client.h"
 #include "cluster/change_feed.h"
 #include "common/file_error.h"
@@ -60,11 +61,14 @@ std::string encode_position(const FeedPosition& position) {
       position, static_cast<std::uint32_t>(hash_bytes(encode_to_string(position)))));
 }
 
-Result<std::int64_t> parse_start_time(const std::string& text) {
-  absl::Time time = absl::Now();
-  if (absl::Duration age; absl::ParseDuration(text, &age) && age >= absl::ZeroDuration()) {
-    time -= age;
-  } else if (text != "now" && !absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+Result<std::int64_t> parse_start_time(AdminClient& admin, const std::string& text) {
+  if (absl::Duration age;
+      text == "now" || (absl::ParseDuration(text, &age) && age >= absl::ZeroDuration())) {
+    const Result<std::int64_t> time_ms = fetch_cluster_time_ms(admin, max_outage);
+    return time_ms.is_ok() ? absl::ToUnixMillis(absl::FromUnixMillis(*time_ms) - age) : time_ms;
+  }
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
     return make_error(ErrorCode::InvalidArgument,
                       "--since is {}; expected a time such as 2027-01-31T18:00:00Z, an age such as "
                       "90m, or now",
@@ -94,8 +98,8 @@ std::optional<LoggedWrite> select_changes(const ChangesArguments& arguments, Log
 
 // shards has only the founding shards. The feed adds their children, so that one process prints a
 // key's writes in order.
-Result<FeedPosition> make_start_position(const ChangesArguments& arguments, ClusterId cluster_id,
-                                         const ShardTable& shards) {
+Result<FeedPosition> make_start_position(AdminClient& admin, const ChangesArguments& arguments,
+                                         ClusterId cluster_id, const ShardTable& shards) {
   if (const std::uint32_t founding_count = to_integer(shards.get_metadata_shard());
       arguments.part.count > founding_count) {
     return make_error(ErrorCode::InvalidArgument,
@@ -112,7 +116,7 @@ Result<FeedPosition> make_start_position(const ChangesArguments& arguments, Clus
     }
   }
   if (arguments.since) {
-    const Result<std::int64_t> time_ms = parse_start_time(*arguments.since);
+    const Result<std::int64_t> time_ms = parse_start_time(admin, *arguments.since);
     if (!time_ms.is_ok()) {
       return time_ms.get_status();
     }
@@ -230,7 +234,7 @@ Status run_changes(AdminClient& admin, const ChangesArguments& arguments) {
   }
   const Result<ClusterMap> map = MapClient(admin).fetch_map();
   Result<FeedPosition> position =
-      map.is_ok() ? make_start_position(arguments, map->cluster_id,
+      map.is_ok() ? make_start_position(admin, arguments, map->cluster_id,
                                         ShardTable(admin.get_config().shard_count))
                   : map.get_status();
   if (!position.is_ok()) {

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <ctime>
 
 #include "backup/expired_records.h"
 #include "backup/record_loader.h"
@@ -9,6 +8,7 @@
 #include "cli/archive_options.h"
 #include "cli/interruption_fence.h"
 #include "cli/transfer_support.h"
+#include "cluster/admin/cluster_time.h"
 #include "cluster/admin/map_client.h"
 #include "common/check.h"
 #include "common/cluster_id.h"
@@ -183,7 +183,7 @@ Status restore_selection(Client& client, BackupSource& backup, const RestoreOpti
   return {};
 }
 
-Status load_backup(const ConnectionOptions& connection, BackupSource& backup,
+Status load_backup(AdminClient& admin, const ConnectionOptions& connection, BackupSource& backup,
                    const RestoreOptions& options) {
   std::vector<Client> clients;
   while (clients.size() < std::min<std::size_t>(options.job_count,
@@ -195,9 +195,10 @@ Status load_backup(const ConnectionOptions& connection, BackupSource& backup,
     clients.push_back(std::move(*client));
   }
   // An earlier release took the backup's time from the machine of the command.
+  const Result<std::int64_t> time_ms = fetch_cluster_time_ms(admin, Duration::zero());
   const std::int64_t cut_time_ms =
       std::min(static_cast<std::int64_t>(backup.get_summary().creation_time_ms),
-               std::int64_t{std::time(nullptr) + 1} * 1000);
+               time_ms.is_ok() ? *time_ms + 1000 : INT64_MAX);
   const Result<KeySet> superseded_keys =
       options.can_overwrite ? find_superseded_keys(clients.front(), backup, cut_time_ms,
                                                    clients.size(), [](std::string_view) {})
@@ -231,7 +232,7 @@ Status restore_all_records(AdminClient& admin, Client& client, const ConnectionO
   if (!options.is_dry_run) {
     status = status.is_ok() ? restore_strong_only_fields(admin, backup.get_summary()) : status;
     status = status.is_ok() && options.can_overwrite ? invalidate_outcomes(client, backup) : status;
-    status = status.is_ok() ? load_backup(connection, backup, options) : status;
+    status = status.is_ok() ? load_backup(admin, connection, backup, options) : status;
   }
   if (status.is_ok()) {
     fmt::print("{} {}.{}\n", options.is_dry_run ? "Would restore" : "Restored",

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "common/files.h"
 #include "wire/codec.h"
 
@@ -73,7 +71,6 @@ void SingleNodeClock::confirm_wall_clock() {
   cluster_clock_.set_synchronization_problem("");
   cluster_clock_.set_steady_time(clock_.get_wall_time());
   cluster_clock_.update_bounds();
-  counted_suspension_.reset();
   store_time();
 }
 
@@ -100,18 +97,10 @@ void SingleNodeClock::run_pending_work() {
 }
 
 void SingleNodeClock::store_time() {
-  const Duration uptime = read_uptime_();
-  // The steady time omits a suspension, which a restart then adds.
-  const Duration suspended_time = uptime - clock_.get_time().time_since_epoch();
-  if (!counted_suspension_ || abs(cluster_clock_.get_wall_clock_error()) <= max_wall_clock_error) {
-    counted_suspension_ = suspended_time;
-  }
-  const Duration time =
-      cluster_clock_.get_steady_time() +
-      std::clamp(suspended_time - *counted_suspension_, Duration::zero(),
-                 std::max(cluster_clock_.get_wall_clock_error(), Duration::zero()));
-  const Status status = replace_file(
-      path_, encode_to_string(time.count(), uptime.count(), clock_.get_wall_time().count()), 0600);
+  const std::string bytes =
+      encode_to_string(cluster_clock_.get_steady_time().count(), read_uptime_().count(),
+                       clock_.get_wall_time().count());
+  const Status status = replace_file(path_, bytes, 0600);
   if (!std::exchange(has_write_error_, !status.is_ok()) && has_write_error_) {
     spdlog::warn("{}", status.message);
   }

@@ -26,7 +26,9 @@ class SingleNodeClock {
         cluster_clock_(cluster_clock),
         clock_(clock),
         read_uptime_(std::move(read_uptime)),
-        is_clock_synchronized_(std::move(is_clock_synchronized)) {}
+        is_clock_synchronized_(std::move(is_clock_synchronized)) {
+    cluster_clock_.set_uptime_reader(read_uptime_);
+  }
 
   // Call before the first request, unless the node is empty.
   void recover_time();
@@ -58,8 +60,6 @@ class SingleNodeClock {
   const std::function<bool()> is_clock_synchronized_;
   Instant next_check_time_;
   std::optional<StoredTime> stored_time_;  // Read from path_ at the start.
-  // The uptime minus the monotonic time, when the wall clock last agreed with the steady time.
-  std::optional<Duration> counted_suspension_;
   bool is_recovered_ = false;
   bool has_synchronization_check_ = false;
   bool has_write_error_ = false;

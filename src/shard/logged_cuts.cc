@@ -1,6 +1,7 @@
 #include "shard/logged_cuts.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/instrumentation.h"
 
@@ -23,6 +24,20 @@ void LoggedCuts::propose_lead(Epoch served_epoch) {
   leader_.propose_epoch(Epoch{to_integer(served_epoch) + cut_epoch_lead});
 }
 
+// X11. A cut cannot wait for a clock quorum, since requests close it. So later cuts correct it.
+TimeCorrection LoggedCuts::update_correction(std::int64_t cut_time_ms) {
+  const TimeCorrection latest = environment_.cluster_clock.get_corrections().find_correction(
+      std::exchange(last_cut_time_ms_, cut_time_ms));
+  if (latest.end_ms != 0) {
+    COVER_BRANCH("X11_cut_time_corrected");
+    correction_ = latest;
+  }
+  return cut_time_ms - correction_.end_ms <= correction_repetition_ms &&
+                 environment_.has_cluster_version(5)
+             ? correction_
+             : TimeCorrection();
+}
+
 void LoggedCuts::raise_served_epoch(Epoch epoch) {
   const Epoch previous_epoch = leader_.get_served_epoch();
   leader_.raise_served_epoch(epoch);
@@ -34,15 +49,17 @@ void LoggedCuts::raise_served_epoch(Epoch epoch) {
   // The cached time can precede the submission of a request that has run, and bounds round down.
   environment_.clock.refresh_time();
   const TimeBounds time = environment_.cluster_clock.get_bounds();
-  const CutDetail detail{
-      get_successor(previous_epoch),
-      epoch,
-      executor_.get_latest_hashes(),
-      time.is_precise ? time.latest_ms + 1 : environment_.cluster_clock.get_history_time_ms(),
-      time.is_precise,
-      latest.find_oldest_open_index(raft_.get_log().get_last_index() + 1),
-      latest.get_role().role == ShardRole::Fenced,
-      latest.get_role().fence};
+  const std::int64_t time_ms =
+      time.is_precise ? time.latest_ms + 1 : environment_.cluster_clock.get_history_time_ms();
+  const CutDetail detail{get_successor(previous_epoch),
+                         epoch,
+                         executor_.get_latest_hashes(),
+                         time_ms,
+                         time.is_precise,
+                         latest.find_oldest_open_index(raft_.get_log().get_last_index() + 1),
+                         latest.get_role().role == ShardRole::Fenced,
+                         latest.get_role().fence,
+                         update_correction(time_ms)};
   executor_.append_entry({.kind = EntryKind::Cut, .detail = encode_to_string(detail)});
   has_closed_cut_ = true;
   propose_lead(epoch);

@@ -32,12 +32,15 @@ class LoggedCuts {
   [[nodiscard]] bool is_enabled() const;
   [[nodiscard]] bool can_close_cuts() const;
   void propose_lead(Epoch served_epoch);
+  TimeCorrection update_correction(std::int64_t cut_time_ms);
 
   const ShardEnvironment& environment_;
   const RaftState& raft_;
   RaftLeader& leader_;
   Executor& executor_;
   bool has_closed_cut_ = false;
+  std::int64_t last_cut_time_ms_ = 0;
+  TimeCorrection correction_;  // The latest that concerns a cut of this leader.
 };
 
 }  // namespace tandemkv

@@ -294,6 +294,7 @@ std::function<void()> Checkpointer::commit_captures(MetadataPairs& pairs) {
 
 void Checkpointer::add_node_metadata(ByteBuffer& pairs, std::string wal_cursor) {
   metadata_.wal_index = history_.get_index();
+  metadata_.time_corrections = history_.list_time_corrections();
   metadata_.wal_cursor = std::move(wal_cursor);
   if (has_unstored_wal_end()) {
     wal_end_time_ = environment_.clock.get_time();

@@ -85,9 +85,12 @@ HistoryReader::ShardScan HistoryReader::make_scan(const Replica& replica, Change
   const auto get_last_index = [&](const WalIndexEntry& entry) {
     return entry.get_log_end(cursor.shard).last_index;
   };
+  const ClusterClock& clock = environment_.cluster_clock;
   const auto entry =
       cursor.next_index == 0
-          ? find_entry_before(index, start_time_ms)
+          ? find_entry_before(
+                index, std::min(clock.get_corrections().find_earliest_noted_time(start_time_ms),
+                                clock.find_first_doubtful_time_ms()))
           : std::find_if(index.rbegin(), index.rend(), [&](const WalIndexEntry& other) {
               return get_last_index(other) < cursor.next_index;
             });
@@ -279,7 +282,8 @@ void HistoryReader::scan_slice(Job& job, const WalSlice& slice, const WalBoundar
     if (const std::optional<WalEntries> record = decode_wal_entries(*payload, buffers)) {
       records.push_back(*record);
     } else if (get_frame_type<std::uint8_t>(*payload) == WalTime::type) {
-      scan_records(decode_trusted<WalTime>(payload->substr(1)).time_ms);
+      scan_records(environment_.cluster_clock.get_corrections().correct_time(
+          decode_trusted<WalTime>(payload->substr(1)).time_ms));
     }
   }
   scan_records(0);
@@ -351,7 +355,9 @@ void HistoryReader::scan_run(Job& job, ShardScan& scan, EntryRun run, std::int64
 }
 
 void HistoryReader::add_writes(Job& job, LoggedWrite write, const Entry& entry) {
-  if (entry.effects.empty() || (write.time_ms != 0 && write.time_ms < job.filter.start_time_ms)) {
+  if (entry.effects.empty() ||
+      (write.time_ms != 0 && write.time_ms < job.filter.start_time_ms &&
+       write.time_ms < environment_.cluster_clock.find_first_doubtful_time_ms())) {
     return;
   }
   if (entry.kind == EntryKind::ExpireRecord) {

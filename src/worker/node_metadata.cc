@@ -34,6 +34,7 @@ Status check_metadata(std::string_view bytes, NodeMetadata& expected) {
   expected.version = stored.version;
   expected.wal_cursor = stored.wal_cursor;
   expected.wal_index = stored.wal_index;
+  expected.time_corrections = stored.time_corrections;
   expected.min_wal_end = stored.min_wal_end;
   expected.split_hashes = stored.split_hashes;
   return {};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/hash_range.h"
+#include "common/time_correction.h"
 #include "common/types.h"
 #include "tandemkv/status.h"
 #include "wal/wal_format.h"
@@ -51,6 +52,7 @@ struct NodeMetadata {
   std::vector<std::string> founder_hosts;  // From which placement_hash was computed.
   std::vector<KeyHash>
       split_hashes;  // As in ShardTable. It names every shard of the store and the WAL.
+  std::vector<TimeCorrection> time_corrections;  // As in WalTimeCorrections.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.cluster_name, self.node, self.shard_count, self.placement_hash,
@@ -62,7 +64,9 @@ struct NodeMetadata {
     visit.visit_added(self.min_wal_end.segment);
     visit.visit_added(self.min_wal_end.offset);
     visit.visit_added(self.founder_hosts);
-    visit.visit_added_if(!self.split_hashes.empty(), self.split_hashes);
+    visit.visit_added_if(!self.split_hashes.empty() || !self.time_corrections.empty(),
+                         self.split_hashes);
+    visit.visit_added_if(!self.time_corrections.empty(), self.time_corrections);
   }
 };
 
@@ -70,7 +74,7 @@ struct NodeMetadata {
 std::size_t count_stored_splits(std::string_view bytes);
 
 // Fails unless bytes are the metadata of the node in expected, in a format that this program reads.
-// Gives expected the stored version, placement_hash, WAL cursor, WAL index, min_wal_end and splits.
+// Gives expected the stored version, placement_hash, splits and all that concerns the WAL.
 Status check_metadata(std::string_view bytes, NodeMetadata& expected);
 
 }  // namespace tandemkv

@@ -100,7 +100,7 @@ void WalHistory::release_segments(std::uint64_t max_bytes) {
       clock_.get_bounds().earliest_ms - settings_.history_retention.count() / 1000;
   auto first_entry = index_.begin();
   while (first_entry + 1 != index_.end() &&
-         (first_entry[1].time_ms <= start_time_ms ||
+         (clock_.get_corrections().correct_time(first_entry[1].time_ms) <= start_time_ms ||
           wal_.count_bytes_from(first_entry->boundary.position) > settings_.history_bytes)) {
     ++first_entry;
   }

@@ -25,6 +25,9 @@ class WalHistory final : public RetainedWal {
   void set_index(std::vector<WalIndexEntry> index) { index_ = std::move(index); }
   // A checkpoint stores all of it: recovery cannot index the entries that stored metadata covers.
   [[nodiscard]] const std::vector<WalIndexEntry>& get_index() const { return index_; }
+  [[nodiscard]] std::vector<TimeCorrection> list_time_corrections() const {
+    return clock_.get_corrections().list_stored_items();
+  }
   // Call after recovery, which may have taken a damaged last batch for a torn one.
   void discard_beyond_end();
 

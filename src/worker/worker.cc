@@ -79,15 +79,18 @@ Result<WalRecovery> Worker::recover_replicas(const NodeMetadata& metadata,
           decode_trusted<ShardMetadata>(*stored));
     }
   }
+  TimeCorrections& corrections = environment_.cluster_clock.get_corrections();
+  corrections.set_stored_items(metadata.time_corrections);
   if (!metadata.wal_index.empty()) {
-    environment_.cluster_clock.add_stored_time(metadata.wal_index.back().time_ms);
+    corrections.add_stored_time(metadata.wal_index.back().time_ms);
   }
   wal_history_.set_index(metadata.wal_index);
   const auto recover_record = [&](std::string_view payload) {
     wal_history_.follow_wal();
     if (get_frame_type<std::uint8_t>(payload) == WalTime::type) {
-      environment_.cluster_clock.add_stored_time(
-          decode_trusted<WalTime>(payload.substr(1)).time_ms);
+      corrections.add_stored_time(decode_trusted<WalTime>(payload.substr(1)).time_ms);
+    } else if (get_frame_type<std::uint8_t>(payload) == WalTimeCorrections::type) {
+      corrections.set_stored_items(decode_trusted<WalTimeCorrections>(payload.substr(1)).items);
     } else if (get_frame_type<WalRecordType>(payload) != WalRecordType::Checkpoint) {
       ShardId shard{};
       Decoder(payload.substr(1))(shard);
@@ -341,6 +344,11 @@ Instant Worker::run_storage_work() {
   has_more_work |=
       cache_account_.free_discarded_records(std::max<std::size_t>(2 * record_count, 256));
   environment_.peers.send_stream_reply();
+  if (TimeCorrections& corrections = environment_.cluster_clock.get_corrections();
+      environment_.group_commit.get_open_bytes() > 0 && corrections.take_change()) [[unlikely]] {
+    environment_.group_commit.append_awaited_record(
+        WalTimeCorrections{corrections.list_stored_items()});
+  }
   Instant write_time =
       environment_.group_commit.start_due_write(environment_.cluster_clock.get_history_time_ms());
   write_time = std::min(write_time, flush_schedule_.get_flush_time());

@@ -67,12 +67,13 @@ class ArchivedLogTest : public testing::Test {
   }
   void close_cuts(ShardId shard, std::uint64_t first, std::uint64_t last,
                   LogIndex oldest_open_index = 0) {
-    const CutDetail detail{Epoch{first},
-                           Epoch{last},
-                           table_.get_range(shard),
-                           static_cast<std::int64_t>(last) * 1000,
-                           is_time_precise_,
-                           oldest_open_index != 0 ? oldest_open_index : next_indexes_.at(shard)};
+    CutDetail detail{Epoch{first},
+                     Epoch{last},
+                     table_.get_range(shard),
+                     static_cast<std::int64_t>(last) * 1000,
+                     is_time_precise_,
+                     oldest_open_index != 0 ? oldest_open_index : next_indexes_.at(shard)};
+    detail.correction = correction_;
     append_entry(shard, {.kind = EntryKind::Cut, .detail = encode_to_string(detail)});
   }
   void close_all_shards(std::uint64_t epoch) {
@@ -154,6 +155,7 @@ class ArchivedLogTest : public testing::Test {
   std::map<ShardId, LogIndex> next_indexes_;
   std::uint64_t last_sequence_ = 0;
   bool is_time_precise_ = true;
+  TimeCorrection correction_;
   const std::string kept_key_ = make_key(0);
   const std::string moved_key_ = make_key(1);
   const std::string upper_key_ = make_key(3);
@@ -247,6 +249,21 @@ TEST_F(ArchivedLogTest, SelectsByNumberButNotByTimeWhatTheNodesCouldNotDate) {
   EXPECT_THAT(select_manifest(catalog_, {.time_ms = 2000}).get_status().message,
               HasSubstr("did not know the time"));
   EXPECT_EQ(select_manifest(catalog_, {.manifest_number = 2})->number, 2);
+}
+
+TEST_F(ArchivedLogTest, SelectsNoCutWhoseTimeLaterCutCorrects) {
+  take_base(lower);
+  take_base(upper);
+  for (const std::uint64_t epoch : {1U, 2U, 3U}) {
+    close_all_shards(epoch);
+  }
+  correction_ = {1500, 6500};
+  close_all_shards(7);
+  for (const std::int64_t time_ms : {1000, 2000, 3000, 6499}) {
+    EXPECT_EQ(select_manifest(catalog_, {.time_ms = time_ms})->number, 1) << time_ms;
+  }
+  EXPECT_EQ(select_manifest(catalog_, {.time_ms = 6500})->number, 3);
+  EXPECT_EQ(select_manifest(catalog_, {.time_ms = 7000})->number, 4);
 }
 
 // The parameter is true if the lock and the decider's result are in bases.

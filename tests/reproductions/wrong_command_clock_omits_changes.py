@@ -7,10 +7,8 @@ accepts a start time that is in the cluster's future.
 --control has a correct clock.
 """
 
-import time
-
 from known_support import IS_CONTROL, SmallCluster, require_reply
-from report_support import Client, Request, report_result
+from report_support import Client, Request, report_result, wait_until
 
 with SmallCluster(3, shard_count=3) as cluster:
     cluster.start_cluster()
@@ -24,10 +22,10 @@ with SmallCluster(3, shard_count=3) as cluster:
         follower = cluster.spawn_process(
             "operator", "changes", "--prefix", "guild:", "--follow", "--since", "now"
         )
-        time.sleep(3)
+        assert wait_until(lambda: '"cursor"' in cluster.read_log("operator"), 60)
         for index in range(20):
             require_reply(client, Request().set_field(f"guild:{index}", "coins", "1"))
-        time.sleep(3)
+        wait_until(lambda: cluster.read_log("operator").count('"changed"') == 20, 30)
     listed_count = result.stdout.count('"changed"')
     followed_count = cluster.read_log("operator").count('"changed"')
     report_result(

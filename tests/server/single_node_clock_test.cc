@@ -167,6 +167,77 @@ TEST_F(SingleNodeClockTest, RestartCountsSuspension) {
   expect_true_time();
 }
 
+TEST_F(SingleNodeClockTest, CountsSuspensionBeforeNextTickAndOnlyOnce) {
+  start_node();
+  suspended_time_ = 8h;
+  true_time_ += 8h;
+  uptime_ += 8h;
+  expect_true_time();
+  run_for(2s);
+  expect_true_time();
+  start_node();
+  expect_true_time();
+}
+
+TEST_F(SingleNodeClockTest, CountsNoJumpOfWallClockAsPartOfSuspension) {
+  start_node();
+  suspended_time_ = 20s;
+  wall_error_ = 1h;
+  run_for(21s);
+  expect_true_time();
+}
+
+TEST_F(SingleNodeClockTest, NodeWithPeersTrustsNoSampleFromBeforeSuspension) {
+  start_node(
+      {.clock_by_node = {{NodeId{2}, NodeId{2}}}, .clock_count = 2, .has_one_machine = true});
+  cluster_clock_->set_sample(NodeId{2}, {true_time_, true_time_, get_time(), get_time()});
+  run_for(0s);
+  const auto is_confirmed = [&, bound_ms = true_time_.count()] {
+    return cluster_clock_->is_confirmed_by_client(cluster_clock_->get_bounds(), bound_ms, {});
+  };
+  ASSERT_TRUE(is_confirmed());
+  suspended_time_ = 8h;
+  true_time_ += 8h;
+  uptime_ += 8h;
+  EXPECT_FALSE(is_confirmed());
+  run_for(0s);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_EQ(cluster_clock_->get_steady_time(), true_time_);
+}
+
+TEST_F(SingleNodeClockTest, CorrectsHistoryTimesFromBeforeConfirmation) {
+  start_node();
+  wall_error_ = -1h;
+  reboot_machine(1min);
+  const std::int64_t noted_ms = cluster_clock_->get_history_time_ms();
+  EXPECT_LE(cluster_clock_->find_first_doubtful_time_ms(), noted_ms);
+  wall_error_ = 0s;
+  node_clock_->confirm_wall_clock();
+  EXPECT_EQ(cluster_clock_->find_first_doubtful_time_ms(), INT64_MAX);
+  EXPECT_EQ(cluster_clock_->get_corrections().correct_time(noted_ms), true_time_.count());
+}
+
+TEST_F(SingleNodeClockTest, CorrectsHistoryTimesOfRunThatEndedWithoutConfirmation) {
+  start_node();
+  TimeCorrections earlier_run;
+  earlier_run.add_stored_time(true_time_.count());
+  const std::int64_t noted_ms = earlier_run.get_first_new_time_ms();
+  reboot_machine(1min);
+  cluster_clock_->get_corrections().set_stored_items(earlier_run.list_stored_items());
+  cluster_clock_->get_corrections().add_stored_time(noted_ms);
+  node_clock_->confirm_wall_clock();
+  EXPECT_EQ(cluster_clock_->get_corrections().correct_time(noted_ms), true_time_.count());
+  EXPECT_EQ(cluster_clock_->get_corrections().correct_time(noted_ms - 1), noted_ms - 1);
+}
+
+TEST_F(SingleNodeClockTest, KeepsUpperBoundWhileEitherClockMayHaveJumped) {
+  start_node();
+  wall_error_ = -3s;
+  run_for(4s);
+  expect_refusal();
+  EXPECT_EQ(cluster_clock_->get_bounds().latest_ms, true_time_.count());
+}
+
 TEST_F(SingleNodeClockTest, WaitsAfterEveryBootForConfirmation) {
   start_node();
   for (const Duration error : {0min, 7min, -4min, 1500min}) {

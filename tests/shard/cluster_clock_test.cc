@@ -144,10 +144,13 @@ TEST_F(ClusterClockTest, DoesNotConfirmTimeFromBeforeSuspension) {
 // One of four nodes, of which the last two are down.
 class HalfOfClocksTest : public ClusterClockTest {
  protected:
-  void set_zone_clocks(std::set<NodeId> zone_clocks) {
+  void set_zone_clocks(std::set<NodeId> zone_clocks, bool hears_majority = true) {
     clock_.set_sources({{{NodeId{2}, NodeId{2}}, {NodeId{3}, NodeId{3}}, {NodeId{4}, NodeId{4}}},
                         4,
                         std::move(zone_clocks)});
+    if (hears_majority) {
+      receive_heartbeats({0s, 0s, 0s});
+    }
   }
 
   void hear_only_first_peer(Duration peer_error) {
@@ -174,6 +177,14 @@ TEST_F(HalfOfClocksTest, GiveNoPreciseBoundsIfOneIsWrong) {
   expect_imprecise_bounds();
 }
 
+TEST_F(HalfOfClocksTest, AreNoQuorumForNodeThatNoMajorityHasConfirmed) {
+  set_zone_clocks({}, /*hears_majority=*/false);
+  wall_error_ = 25h;
+  clock_.set_steady_time(get_wall_time());
+  hear_only_first_peer(25h);
+  expect_imprecise_bounds();
+}
+
 TEST_F(HalfOfClocksTest, AreNoQuorumInOneZone) {
   set_zone_clocks({NodeId{2}});
   hear_only_first_peer(0s);
@@ -182,7 +193,6 @@ TEST_F(HalfOfClocksTest, AreNoQuorumInOneZone) {
 
 TEST_F(HalfOfClocksTest, DoNotMoveConfirmedSteadyTime) {
   set_zone_clocks({});
-  receive_heartbeats({0s, 0s, 0s});
   hear_only_first_peer(0s);
   wall_error_ = 25h;
   clock_.set_sample(NodeId{2}, {true_time_ + 25h, true_time_, get_time(), get_time()});

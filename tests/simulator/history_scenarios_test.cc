@@ -331,6 +331,39 @@ TEST_F(HistoryScenario, SelectsByTimeAtReplicaWhosePendingEntriesSnapshotReplace
   EXPECT_THAT(read_history({.start_time_ms = time_ms}), ElementsAre("missed", "after"));
 }
 
+// The node stamps its catch-up before a quorum has corrected its clocks.
+TEST_F(HistoryScenario, SelectsByTimeAtReplicaThatWasSuspendedAlsoAfterRestart) {
+  options_.settings.leader_return_delay = 500ms;
+  start_cluster();
+  SimulatedNode& leader = wait_for_leader();
+  SimulatedNode& witness = *get_followers().front();
+  SimulatedNode& other = *get_followers().back();
+  write_value("owner", "old");
+  run_for(2s);
+  leader.get_process().suspend_machine();
+  run_for(4s);
+  const std::int64_t time_ms = witness.get_process().get_wall_time_ms();
+  write_value("owner", "missed");
+  run_for(2s);
+  get_network().block_both_routes(leader.get_host(),
+                                  (witness.is_serving(first_shard) ? other : witness).get_host());
+  leader.get_process().set_paused(false);
+  run_for(2s);
+  get_network().end_faults();
+
+  for (const Duration wait : {0s, 0s, 5s, 0s}) {
+    wait_until("the first leader leads again", [&] { return leader.is_serving(first_shard); });
+    write_value("owner", "after");
+    cursors_ = {{first_shard}};
+    const std::vector<std::string> values = read_history({.start_time_ms = time_ms});
+    ASSERT_FALSE(values.empty());
+    EXPECT_EQ(values.front(), "missed");
+    run_for(wait);  // After a long wait, only a checkpoint has the correction.
+    leader.stop_process(Failure::ProcessCrash);
+    leader.start_process();
+  }
+}
+
 TEST_F(HistoryScenario, ReportsGapOnlyIfStartPrecedesRetention) {
   options_.settings.history_retention = 10s;
   start_cluster();

@@ -1,5 +1,6 @@
 // CB1 to CB6.
 
+#include "node/heartbeat.h"
 #include "raft/entry_checksum.h"
 #include "simulator/cluster/change_history.h"
 #include "tests/simulator/role_support.h"
@@ -100,6 +101,34 @@ TEST_F(LoggedCutScenario, IdleClusterCompletesOneCutPerInterval) {
   EXPECT_NEAR(to_integer(last_cut.last_epoch) - to_integer(first_cut.last_epoch), 10, 1);
   EXPECT_TRUE(last_cut.is_time_precise);
   EXPECT_NEAR(last_cut.time_ms, wait_for_leader().get_process().get_wall_time_ms() - 500, 600);
+}
+
+TEST_F(LoggedCutScenario, LaterCutCorrectsTimeOfSuspendedLeader) {
+  const TestSession session = start_with_equal_epochs();
+  EXPECT_EQ(read_last_cut(first_shard).correction.end_ms, 0);
+  SimulatedNode& leader = wait_for_leader();
+  const Process& peer = get_followers().front()->get_process();
+  const FilterId filter =
+      filter_messages<Heartbeat>(FilterAction::Drop, [&](const Envelope& envelope, const auto&) {
+        return envelope.destination == &leader.get_host();
+      });
+  leader.get_process().suspend_machine();
+  run_for(200ms);
+  leader.get_process().set_paused(false);
+  const std::int64_t write_time_ms = peer.get_wall_time_ms();
+  write_traced_value(session, first_shard);
+  tick_shard(first_shard);
+  get_network().remove_filter(filter);
+  run_for(1s);
+  const CutDetail early_cut = read_last_cut(first_shard);
+  ASSERT_LT(early_cut.time_ms, write_time_ms);
+
+  for (int count = 0; count < 2; ++count) {
+    tick_shard(first_shard);
+    const CutDetail cut = read_last_cut(first_shard);
+    EXPECT_TRUE(cut.correction.has_time(early_cut.time_ms));
+    EXPECT_GE(cut.correction.end_ms, write_time_ms);
+  }
 }
 
 TEST_F(LoggedCutScenario, RequestClosesCutBeforeItRuns) {

@@ -26,6 +26,17 @@ class TimeAnchorScenario : public ExpiryScenario {
     return wait_for_reply(reply);
   }
 
+  // The same, and the client's clocks stand still too.
+  Reply execute_after_joint_suspension(const TestSession& session, const Request& request) {
+    SimulatedNode& leader = wait_for_leader();
+    const FilterId filter = drop_heartbeats(leader);
+    suspend_machines({&leader.get_process(), &session.client->get_process()}, 250ms);
+    const PendingReply reply = submit_request(session, request);
+    run_for(5ms);
+    get_network().remove_filter(filter);
+    return wait_for_reply(reply);
+  }
+
   // Requires that the time bound of a new request is at least the true time of its submission.
   void expect_upper_bound(const TestSession& session) {
     const auto bound_ms = std::make_shared<std::int64_t>();
@@ -129,6 +140,23 @@ TEST_F(TimeAnchorScenario, StrongRequestTrustsNoClientThatWasSuspendedWithLeader
   run_for(20ms);
   get_network().remove_filter(filter);
   EXPECT_EQ(wait_for_reply(reply).status.code, ErrorCode::ConditionFailed);
+}
+
+TEST_F(TimeAnchorScenario, RenewsNoExpiredRecordAfterSuspensionOfClientAndLeader) {
+  const TestSession session = open_anchored_session();
+  write_offer(300ms);
+  run_for(100ms);
+  const Request renewal =
+      Request(Consistency::Causal).require_exists(get_key(), "owner").set_expiry(get_key(), 1h);
+  EXPECT_EQ(execute_after_joint_suspension(session, renewal).status.code,
+            ErrorCode::ConditionFailed);
+}
+
+TEST_F(TimeAnchorScenario, CountsShortTimeToLiveFromAfterSuspensionOfClientAndLeader) {
+  const TestSession session = open_anchored_session();
+  write_offer(1h);
+  ASSERT_TRUE(execute_after_joint_suspension(session, make_renewal(1s)).is_ok());
+  expect_expiry_after(990ms);
 }
 
 TEST_F(TimeAnchorScenario, UsesNoTimeOfClientWhoseClockIsWrong) {

@@ -9,4 +9,7 @@ Found by a model-labelled tester in the [fix for backward jumps](backward-jump-d
 **Failed attempt.** A wall clock that agreed again with the steady time, as the monotonic clock continued it, confirmed that clock. [Equal jumps of both clocks](equal-clock-jumps-of-lone-node.md) give the same readings, and then expired records early.
 That loss is worse than a refusal, so the change was undone.
 
-**Open.** The node cannot tell the two cases apart without NTP. `tandemkv clock confirm` ends the refusal without a restart, and the error names it.
+**Fix.** The node cannot tell the two cases apart without NTP, but the monotonic clock is an upper bound in both. So it serves every record whose deadline is beyond that bound.
+A request that needs the present itself, to set a time to live, is still refused until `tandemkv clock confirm`, which the error names. The uptime is no third opinion here, since it is the monotonic clock plus the suspensions.
+
+**Tests.** `SingleNodeClockTest.KeepsUpperBoundWhileEitherClockMayHaveJumped`, and the script, which CI runs.

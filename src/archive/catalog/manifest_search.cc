@@ -25,6 +25,39 @@ Status make_outside_error(ArchiveCatalog& catalog, std::string_view name, const 
                        : first.get_status();
 }
 
+Result<Manifest> find_cut_before(ArchiveCatalog& catalog, std::int64_t time_ms,
+                                 const std::vector<Manifest>& cuts) {
+  return find_manifest_before(
+      catalog, time_ms,
+      *std::ranges::find_if(cuts.rbegin(), cuts.rend() - 1, [&](const Manifest& cut) {
+        return cut.index.get_latest_time_ms() <= time_ms;
+      }));
+}
+
+// X11: returns the latest time up to time_ms that no manifest after first_number corrects. A cut
+// with a later time may really follow time_ms. A damaged manifest prevents no earlier restore.
+std::int64_t find_uncorrected_time(ArchiveCatalog& catalog, std::int64_t time_ms,
+                                   const std::vector<Manifest>& cuts, std::uint64_t first_number) {
+  std::int64_t uncorrected_ms = time_ms;
+  for (std::uint64_t number = first_number; number < cuts.back().number;) {
+    number = std::min(number + 1 + (number - first_number) / 4, cuts.back().number);
+    const Result<Manifest> manifest = read_cut(catalog, cuts, number);
+    if (!manifest.is_ok() || manifest->number == 0) {
+      continue;
+    }
+    for (const ManifestIndex::Shard& item : manifest->index.shards) {
+      if (const TimeCorrection& correction = item.cut.detail.correction;
+          correction.has_time(time_ms)) {
+        uncorrected_ms = std::min(uncorrected_ms, correction.first_ms - 1);
+      }
+    }
+    if (manifest->index.get_latest_time_ms() - time_ms > correction_repetition_ms) {
+      break;
+    }
+  }
+  return uncorrected_ms;
+}
+
 // cuts is as in ArchiveTail.
 Result<Manifest> select_by_time(ArchiveCatalog& catalog, std::int64_t time_ms,
                                 const std::vector<Manifest>& cuts) {
@@ -34,11 +67,14 @@ Result<Manifest> select_by_time(ArchiveCatalog& catalog, std::int64_t time_ms,
   if (time_ms > last.index.get_latest_time_ms()) {
     return make_outside_error(catalog, time_text, last);
   }
-  Result<Manifest> manifest = find_manifest_before(
-      catalog, time_ms,
-      *std::ranges::find_if(cuts.rbegin(), cuts.rend() - 1, [&](const Manifest& cut) {
-        return cut.index.get_latest_time_ms() <= time_ms;
-      }));
+  Result<Manifest> manifest = find_cut_before(catalog, time_ms, cuts);
+  if (manifest.is_ok() && manifest->number != 0) {
+    const std::int64_t uncorrected_ms =
+        find_uncorrected_time(catalog, time_ms, cuts, manifest->number);
+    if (uncorrected_ms < manifest->index.get_latest_time_ms()) {
+      manifest = find_cut_before(catalog, uncorrected_ms, cuts);
+    }
+  }
   if (!manifest.is_ok() || manifest->number == 0) {
     return manifest.is_ok() ? make_outside_error(catalog, time_text, last) : manifest.get_status();
   }

@@ -235,6 +235,13 @@ AdminService::AdminService(Node& node)
   add_purge_commands(node, handlers_);
   add_command("read_changes", std::bind_front(read_history, std::ref(node), false));
   add_command("read_log", std::bind_front(read_history, std::ref(node), true));
+  add_command("read_time", [&node](const Json& /*arguments*/, const AdminResponder& responder) {
+    if (const TimeBounds time = node.get_cluster_clock().get_bounds(); time.is_precise) {
+      responder.send_json({{"time_ms", time.latest_ms}});
+    } else {
+      responder.send_error({ErrorCode::Unavailable, node.get_cluster_clock().describe_problem()});
+    }
+  });
   add_command("set_role", std::bind_front(set_role, std::ref(node)));
   add_command("create_cluster", std::bind_front(create_cluster, std::ref(node)));
   add_command("get_identity", [&node](const Json& arguments, const AdminResponder& responder) {

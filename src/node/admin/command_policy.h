@@ -12,7 +12,7 @@ namespace tandemkv {
 
 // These change nothing, so reader credentials suffice.
 inline bool is_status_command(std::string_view command) {
-  constexpr std::array names = {"get_identity", "get_map", "process", "status"};
+  constexpr std::array names = {"get_identity", "get_map", "process", "read_time", "status"};
   return absl::c_linear_search(names, command);
 }
 

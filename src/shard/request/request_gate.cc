@@ -53,6 +53,23 @@ bool is_far_from_present(std::int64_t start_time_us, const TimeBounds& time) {
   return time.is_precise && std::abs(start_time_us / 1000 - time.latest_ms) > max_error_ms;
 }
 
+// X9: of the deadlines that the attempt's records have, and of those that it counts from the
+// present.
+std::int64_t find_min_time_to_live_ms(const Attempt& attempt, const Executor& executor) {
+  std::int64_t time_to_live_ms = INT64_MAX;
+  for (const Record* record : attempt.records) {
+    if (const std::optional<std::int64_t> deadline = executor.get_deadline(*record)) {
+      time_to_live_ms = std::min(time_to_live_ms, *deadline - attempt.time.latest_ms);
+    }
+  }
+  for (const Operation& operation : attempt.operations) {
+    if (operation.kind == OperationKind::ExpireAfter && needs_cluster_time(operation)) {
+      time_to_live_ms = std::min(time_to_live_ms, operation.integer);
+    }
+  }
+  return time_to_live_ms;
+}
+
 }  // namespace
 
 void RequestGate::refuse_request(ReplyAddress address, RefusalReason reason) {
@@ -167,8 +184,12 @@ bool RequestGate::confirm_time(Attempt& attempt) {
     attempt.anchor = cluster_clock.make_anchor(attempt.time, attempt.waiter->arrival_stamp);
     return true;
   }
-  if (attempt.may_use_time_bound && cluster_clock.is_confirmed_by_client(
-                                        attempt.time, request.time_bound_ms, request.machine_id)) {
+  if (attempt.may_use_time_bound &&
+      cluster_clock.is_confirmed_by_client(attempt.time, request.time_bound_ms,
+                                           request.machine_id) &&
+      (request.kind == RequestKind::CausalRead ||
+       find_min_time_to_live_ms(attempt, executor_) >
+           cluster_clock.get_max_hidden_suspension_ms(raft_.get_last_view().get_voter_count()))) {
     COVER_BRANCH("X9_time_bound_accepted");
     return true;
   }

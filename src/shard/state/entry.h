@@ -11,6 +11,7 @@
 #include "common/check.h"
 #include "common/hash_range.h"
 #include "common/shard_role.h"
+#include "common/time_correction.h"
 #include "common/types.h"
 #include "data/effects.h"
 #include "raft/entry_checksum.h"
@@ -120,10 +121,22 @@ struct CutDetail {
   LogIndex oldest_open_index = 0;  // Of any lock or kept result, or else of the entry.
   bool is_fenced = false;          // CB14: no later entry has a new request's write.
   FenceLabel fence;
+  TimeCorrection correction;  // X11: of the times of this leader's earlier cuts, or empty.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.first_epoch, self.last_epoch, self.hashes, self.time_ms, self.is_time_precise,
-          self.oldest_open_index);
+    constexpr std::uint8_t precision_flag = 1;
+    constexpr std::uint8_t correction_flag = 2;
+    auto flags = static_cast<std::uint8_t>((self.is_time_precise ? precision_flag : 0) |
+                                           (self.correction.end_ms != 0 ? correction_flag : 0));
+    visit(self.first_epoch, self.last_epoch, self.hashes, self.time_ms, flags);
+    if constexpr (!std::is_const_v<std::remove_reference_t<decltype(self)>>) {
+      self.is_time_precise = (flags & precision_flag) != 0;
+      self.correction = {};
+    }
+    if ((flags & correction_flag) != 0) {
+      visit(self.correction);
+    }
+    visit(self.oldest_open_index);
     visit_with_fence_label(visit, self.is_fenced, self.fence);
   }
 };

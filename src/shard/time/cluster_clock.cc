@@ -21,6 +21,8 @@ constexpr Duration sample_tolerance = 2ms;
 // Wall clocks agree if they differ by at most this, a message delay included.
 constexpr Duration agreement_tolerance = 250ms;
 constexpr Duration max_wall_clock_error = 1s;
+// Y4: a smaller step of the steady time may only follow the drift of correct clocks.
+constexpr Duration max_uncorrected_step = 20ms;
 
 // The lowest value has rank 1.
 Duration select_lowest(Durations& values, std::size_t rank) {
@@ -106,18 +108,49 @@ void ClusterClock::set_failure_timeout(Duration failure_timeout) {
   max_uncertainty_ = std::max<Duration>(1s, 2 * failure_timeout);
 }
 
+void ClusterClock::set_uptime_reader(std::function<Duration()> read_uptime) {
+  set_steady_time(get_steady_time());
+  read_uptime_ = std::move(read_uptime);
+  last_uptime_ = read_uptime_();
+}
+
+// X1: the time since the last readings that the wall clock and the uptime have both counted, but
+// the monotonic clock has not. The cached clocks decide first, so most calls read no uptime.
+Duration ClusterClock::measure_suspension() const {
+  if (!read_uptime_) {
+    return 0s;
+  }
+  const Duration advance = get_monotonic_time() - last_monotonic_time_;
+  const Duration wall_advance = clock_.get_wall_time() - last_wall_time_;
+  if (wall_advance - advance <= sample_tolerance || advance < 0s) [[likely]] {
+    return 0s;
+  }
+  const Duration suspension = std::min(wall_advance, read_uptime_() - last_uptime_) - advance;
+  return suspension > sample_tolerance ? suspension : 0s;
+}
+
 Duration ClusterClock::get_steady_time() const {
   const Duration now = get_monotonic_time();
+  const Duration offset = steady_offset_ + measure_suspension();
   if (!has_only_own_clock()) {
-    return now + steady_offset_;
+    return now + offset;
   }
   // X1: no peer outvotes a jump of the monotonic clock.
-  return last_monotonic_time_ + steady_offset_ +
+  return last_monotonic_time_ + offset +
          estimate_elapsed_time(now - last_monotonic_time_,
                                clock_.get_wall_time() - last_wall_time_);
 }
 
+void ClusterClock::note_time_step(Duration previous_time, Duration time) {
+  if (time - previous_time > max_uncorrected_step) {
+    COVER_BRANCH("Y4_times_corrected");
+    corrections_.add_correction(to_milliseconds(time));
+  }
+}
+
 void ClusterClock::set_steady_time(Duration time) {
+  note_time_step(get_steady_time(), time);
+  last_uptime_ = read_uptime_ ? read_uptime_() : 0s;
   last_monotonic_time_ = get_monotonic_time();
   last_wall_time_ = clock_.get_wall_time();
   steady_offset_ = time - last_monotonic_time_;
@@ -138,7 +171,8 @@ bool ClusterClock::is_elapsed_time_ambiguous() const {
 }
 
 // X2. Half of the clocks are more than any minority, so one of them is correct. They may still all
-// be wrong, above all in one zone, so a majority decides whenever the node can hear one.
+// be wrong, above all in one zone, so a majority decides whenever the node can hear one, and must
+// have confirmed this node's time since its start.
 void ClusterClock::choose_quorum_size() {
   const std::size_t heard_count = samples_.size() + 1;
   if (heard_count >= get_majority_size()) {
@@ -146,11 +180,11 @@ void ClusterClock::choose_quorum_size() {
   } else if (!majority_loss_time_) {
     majority_loss_time_ = clock_.get_time();
   }
-  is_half_quorum_ = 2 * heard_count == sources_.clock_count && majority_loss_time_ &&
-                    clock_.get_time() - *majority_loss_time_ >= max_uncertainty_ &&
-                    std::ranges::any_of(samples_, [&](const auto& item) {
-                      return !sources_.zone_clocks.contains(item.first);
-                    });
+  is_half_quorum_ =
+      is_confirmed_ && 2 * heard_count == sources_.clock_count && majority_loss_time_ &&
+      clock_.get_time() - *majority_loss_time_ >= max_uncertainty_ &&
+      std::ranges::any_of(
+          samples_, [&](const auto& item) { return !sources_.zone_clocks.contains(item.first); });
 }
 
 ClusterClock::OffsetRange ClusterClock::find_range(Duration ClockSample::*time, Duration own_offset,
@@ -167,7 +201,7 @@ ClusterClock::OffsetRange ClusterClock::find_range(Duration ClockSample::*time, 
 
 void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
   const Duration wall_offset = clock_.get_wall_time() - get_monotonic_time();
-  if ((quorum_size == 1 || (is_half_quorum_ && is_confirmed_)) &&
+  if ((quorum_size == 1 || is_half_quorum_) &&
       abs(wall_offset - steady_offset_) > agreement_tolerance) {
     COVER_BRANCH("X1_jump_of_only_clock_ignored");
     return;
@@ -176,7 +210,7 @@ void ClusterClock::adjust_steady_time(std::size_t quorum_size) {
   const bool is_agreed = range.max_upper - range.lower <= agreement_tolerance;
   const bool is_wall_clock_correct =
       is_agreed && limit_offset(wall_offset, range.lower, range.max_upper) == wall_offset;
-  if (is_agreed && !is_half_quorum_) {
+  if (is_agreed) {
     is_confirmed_ = true;
     synchronization_problem_.clear();
   }
@@ -190,6 +224,9 @@ void ClusterClock::update_bounds() {
   if (is_elapsed_time_ambiguous()) [[unlikely]] {
     return;
   }
+  if (measure_suspension() > 0s) [[unlikely]] {
+    samples_.clear();  // The monotonic clock has not measured their age.
+  }
   set_steady_time(is_synchronization_pending() ? clock_.get_wall_time() : get_steady_time());
   choose_quorum_size();
   const std::size_t quorum_size = get_quorum_size();
@@ -197,7 +234,9 @@ void ClusterClock::update_bounds() {
     steady_range_.reset();
     return;
   }
+  const Duration previous_time = get_steady_time();
   adjust_steady_time(quorum_size);
+  note_time_step(previous_time, get_steady_time());
   const OffsetRange range = find_range(&ClockSample::steady_time, steady_offset_, quorum_size);
   steady_range_ = range;
   latest_offset_ = limit_offset(steady_offset_, range.min_upper, range.max_upper);
@@ -224,6 +263,39 @@ void ClusterClock::update_bounds() {
   min_earliest_time_ =
       quorum_size <= times.size() ? select_highest(times, quorum_size) : Duration::min();
   max_earliest_time_ = quorum_size > 1 ? select_highest(times, quorum_size - 1) : Duration::max();
+  confirm_history_times();
+}
+
+// A lone node's ignored jump may have been the correction after an unnoticed suspension.
+bool ClusterClock::is_steady_time_doubtful() const {
+  const TimeBounds time = get_bounds();
+  return !time.is_precise || (has_only_own_clock() ? get_wall_clock_error()
+                                                   : std::chrono::milliseconds(time.latest_ms) -
+                                                         get_steady_time()) > agreement_tolerance;
+}
+
+// Y4. As in X7, only samples that were read after a time was noted can confirm it.
+void ClusterClock::confirm_history_times() {
+  if (is_steady_time_doubtful()) {
+    return;
+  }
+  const std::int64_t time_ms = to_milliseconds(get_steady_time());
+  corrections_.finish_start(time_ms);
+  if (!is_time_confirmed(time_ms + to_milliseconds(max_uncorrected_step),
+                         pending_history_sequence_)) {
+    return;
+  }
+  if (has_only_own_clock()) {
+    corrections_.confirm_times_before(time_ms);
+  } else if (pending_history_time_ms_ != 0) {
+    corrections_.confirm_times_before(std::min(pending_history_time_ms_, time_ms));
+  }
+  pending_history_time_ms_ = time_ms;
+  pending_history_sequence_ = allocate_sequence();
+}
+
+std::int64_t ClusterClock::find_first_doubtful_time_ms() const {
+  return is_steady_time_doubtful() ? corrections_.get_first_unconfirmed_ms() : INT64_MAX;
 }
 
 std::int64_t ClusterClock::allocate_sequence() {
@@ -287,7 +359,17 @@ bool ClusterClock::is_confirmed_by_client(const TimeBounds& time, std::int64_t t
                                 client_machine != MachineId::Unknown &&
                                 own_machine != MachineId::Unknown;
   return time_bound_ms > 0 && time.is_precise && (is_other_machine || sources_.has_one_machine) &&
-         time_bound_ms <= time.latest_ms + to_milliseconds(sample_tolerance);
+         time_bound_ms <= time.latest_ms + to_milliseconds(sample_tolerance) &&
+         measure_suspension() == 0s;
+}
+
+// Followers elect another leader well within twice max_uncertainty_, unless they are no majority.
+// On one machine, a round would ask only clocks that stood still too.
+std::int64_t ClusterClock::get_max_hidden_suspension_ms(std::size_t voter_count) const {
+  if (sources_.has_one_machine) {
+    return 0;
+  }
+  return voter_count < 3 ? INT64_MAX : to_milliseconds(2 * max_uncertainty_);
 }
 
 TimeBounds ClusterClock::get_bounds() const {
@@ -296,7 +378,8 @@ TimeBounds ClusterClock::get_bounds() const {
   }
   if (has_only_own_clock()) {
     if (is_elapsed_time_ambiguous()) [[unlikely]] {
-      return {};
+      // Whichever clock has jumped, the monotonic one is not behind.
+      return {.latest_ms = to_milliseconds(get_monotonic_time() + steady_offset_)};
     }
     const std::int64_t time_ms = to_milliseconds(get_steady_time());
     return {time_ms, time_ms, true};
@@ -318,11 +401,7 @@ std::int64_t ClusterClock::get_history_time_ms() const {
   for (const auto& [clock, sample] : samples_) {
     time = std::max(time, sample.steady_time + (clock_.get_time() - sample.max_read_time));
   }
-  return std::max(to_milliseconds(time), stored_time_ms_);
-}
-
-void ClusterClock::add_stored_time(std::int64_t time_ms) {
-  stored_time_ms_ = std::max(stored_time_ms_, time_ms);
+  return std::max(to_milliseconds(time), corrections_.get_first_new_time_ms());
 }
 
 Duration ClusterClock::get_wall_clock_error() const {

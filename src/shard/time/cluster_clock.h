@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "shard/time/time_corrections.h"
 
 namespace tandemkv {
 
@@ -73,6 +74,9 @@ class ClusterClock {
   void set_failure_timeout(Duration failure_timeout);
   void set_sources(ClockSources sources);
 
+  // X1. read_uptime returns the time since the boot, with the suspensions that the kernel knows of.
+  void set_uptime_reader(std::function<Duration()> read_uptime);
+
   // These are for the only node of a cluster, whose clock no peer outvotes.
   void set_steady_time(Duration time);
   // Unless problem is empty, the steady time follows each jump of the wall clock, and there are no
@@ -90,7 +94,7 @@ class ClusterClock {
   // Without is_synchronized, NTP is assumed to have synchronized the wall clock.
   void set_synchronization_check(std::function<bool()> is_synchronized);
   // True while a wall clock that is not synchronized has advanced less than the monotonic clock,
-  // since either may have jumped. There are then no bounds.
+  // since either may have jumped. There is then only an upper bound.
   [[nodiscard]] bool is_elapsed_time_ambiguous() const;
 
   // Call at least once per tick.
@@ -99,11 +103,13 @@ class ClusterClock {
   [[nodiscard]] bool has_quorum() const { return steady_range_.has_value(); }
   [[nodiscard]] TimeBounds get_bounds() const;
   [[nodiscard]] Duration get_steady_time() const;
-  // Y4: the Unix time for the history of changes. It may be late, which hides no write from a
-  // search.
+  // Y4: the Unix time for the history of changes. After get_corrections().correct_time it may be
+  // late, which hides no write from a search.
   [[nodiscard]] std::int64_t get_history_time_ms() const;
-  // Call in recovery with the history times that this node has stored.
-  void add_stored_time(std::int64_t time_ms);
+  // The history times from the result on may be early by any amount. INT64_MAX if none is in doubt.
+  [[nodiscard]] std::int64_t find_first_doubtful_time_ms() const;
+  [[nodiscard]] TimeCorrections& get_corrections() { return corrections_; }
+  [[nodiscard]] const TimeCorrections& get_corrections() const { return corrections_; }
   // Positive if this node's wall clock is ahead.
   [[nodiscard]] Duration get_wall_clock_error() const;
   // Returns what an operator must correct, or an empty string.
@@ -126,6 +132,9 @@ class ClusterClock {
   // X9: true if a client's bound of the submission time, or 0, confirms time in place of a quorum.
   [[nodiscard]] bool is_confirmed_by_client(const TimeBounds& time, std::int64_t time_bound_ms,
                                             MachineId client_machine) const;
+  // X9: a client's clock may have stood still together with the leader's. Returns the longest such
+  // suspension after which the leader of voter_count voters can still commit a write.
+  [[nodiscard]] std::int64_t get_max_hidden_suspension_ms(std::size_t voter_count) const;
 
   // A request waits for narrower or confirmed bounds, so the node asks its peers for heartbeats.
   void request_samples() { has_sample_request_ = true; }
@@ -165,6 +174,10 @@ class ClusterClock {
   [[nodiscard]] std::size_t get_quorum_size() const {
     return get_majority_size() - (is_half_quorum_ ? 1 : 0);
   }
+  [[nodiscard]] Duration measure_suspension() const;
+  [[nodiscard]] bool is_steady_time_doubtful() const;
+  void note_time_step(Duration previous_time, Duration time);
+  void confirm_history_times();
   void choose_quorum_size();
   [[nodiscard]] OffsetRange find_range(Duration ClockSample::*time, Duration own_offset,
                                        std::size_t quorum_size) const;
@@ -180,10 +193,15 @@ class ClusterClock {
   std::string synchronization_problem_;
   std::function<bool()> is_synchronized_;
   std::optional<Instant> majority_loss_time_;  // Absent while the node hears a majority.
-  std::int64_t stored_time_ms_ = 0;
+  std::function<Duration()> read_uptime_;
+  TimeCorrections corrections_;
+  // The history time that the next samples can confirm, and the sequence that they need for it.
+  std::int64_t pending_history_time_ms_ = 0;
+  std::int64_t pending_history_sequence_ = 0;
   // The readings of the clocks at the last update_bounds.
   Duration last_monotonic_time_;
   Duration last_wall_time_;
+  Duration last_uptime_{};
 
   std::optional<OffsetRange> steady_range_;  // Absent without a quorum.
   Duration latest_offset_{};
