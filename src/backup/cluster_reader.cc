@@ -53,6 +53,33 @@ std::optional<std::uint64_t> find_agreed_hash(const std::map<NodeId, Answer>& an
              : tally.find_agreed_hash(required_count);
 }
 
+// Repeats each call of read_cells until its node has completed the chunk, or has failed.
+std::vector<Result<std::string>> execute_reads(AdminClient& client, ClusterSnapshot& snapshot,
+                                               ShardId shard, const std::vector<AdminCall>& calls) {
+  std::vector<Result<std::string>> bodies = client.execute_calls(calls, snapshot_read_timeout);
+  for (bool is_first_repeat = true;; is_first_repeat = false) {
+    std::vector<std::size_t> indexes;
+    std::vector<AdminCall> repeats;
+    for (std::size_t index = 0; index < calls.size(); ++index) {
+      // After a long wait for its output, a job may have presented a certificate that is replaced.
+      if (const Status& status = bodies[index].get_status();
+          status.message.ends_with(incomplete_chunk_message) ||
+          (is_first_repeat && status.code == ErrorCode::Unauthorized)) {
+        indexes.push_back(index);
+        repeats.push_back(calls[index]);
+      }
+    }
+    if (repeats.empty()) {
+      return bodies;
+    }
+    snapshot.list_holders(shard, 0);  // The other nodes must keep their snapshots.
+    std::vector<Result<std::string>> results = client.execute_calls(repeats, snapshot_read_timeout);
+    for (std::size_t index = 0; index < indexes.size(); ++index) {
+      bodies[indexes[index]] = std::move(results[index]);
+    }
+  }
+}
+
 }  // namespace
 
 Status check_replica_count(const AdminClient& admin, const ClusterMap& map) {
@@ -140,13 +167,7 @@ Result<std::string> ClusterReader::read_chunk(AdminClient& client, ShardId shard
                                      {"cursor", encode_hex(cursor)},
                                      {"is_hash_only", is_hash_only}});
     }
-    std::vector<Result<std::string>> bodies = client.execute_calls(calls, snapshot_read_timeout);
-    // After a long wait for its output, a job may have presented a certificate that is replaced.
-    if (std::ranges::any_of(bodies, [](const Result<std::string>& body) {
-          return body.get_status().code == ErrorCode::Unauthorized;
-        })) {
-      bodies = client.execute_calls(calls, snapshot_read_timeout);
-    }
+    std::vector<Result<std::string>> bodies = execute_reads(client, snapshot_, shard, calls);
     for (std::size_t index = 0; index < calls.size(); ++index) {
       answers.erase(calls[index].node);
       if (Result<Answer> answer =

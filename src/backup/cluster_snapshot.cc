@@ -340,8 +340,14 @@ void ClusterSnapshot::refresh_holders() {
   admin_.keep_silent_connections();  // A node releases its snapshots when the connection closes.
   for (auto& [shard, snapshot] : shards_) {
     snapshot.holders.clear();
+    snapshot.running_replica_count = 0;
   }
   execute_on_nodes("list_snapshots", [&](NodeId node, const nlohmann::json& reply) {
+    const bool lists_replicas = reply.contains("replicas");
+    const auto replicas = reply.value("replicas", std::set<ShardId>());
+    for (auto& [shard, snapshot] : shards_) {
+      snapshot.running_replica_count += !lists_replicas || replicas.contains(shard) ? 1 : 0;
+    }
     for (const nlohmann::json& item : reply.at("snapshots")) {
       const auto found = shards_.find(item.at("shard"));
       if (found != shards_.end() && found->second.position == parse_position(item) &&
@@ -382,10 +388,14 @@ std::vector<ClusterSnapshot::Holder> ClusterSnapshot::list_holders(ShardId shard
                                                                    std::size_t min_count) {
   const std::scoped_lock lock(mutex_);
   const ShardSnapshot& snapshot = shards_.at(shard);
+  // The wait for these includes a follower that has not yet created the child of a split.
+  const std::size_t required_count =
+      std::min<std::size_t>({min_count, 2, admin_.get_config().replica_count});
   const auto get_min_count = [&](ShardId other) -> std::size_t {
     const std::size_t max_count = admin_.get_config().replica_count;
     return other != shard ? 0
                           : std::min({min_count, nodes_.size(),
+                                      std::max(required_count, snapshot.running_replica_count),
                                       max_count - std::min(max_count, snapshot.defects.size())});
   };
   if (SteadyClock::now() > silent_selection_time_ + silent_selection_interval) {
@@ -396,8 +406,6 @@ std::vector<ClusterSnapshot::Holder> ClusterSnapshot::list_holders(ShardId shard
     wait_for_holders(get_min_count, failover_timeout);
   }
   // Without a node that has only paused, the command would fail.
-  const std::size_t required_count =
-      std::min<std::size_t>({min_count, 2, admin_.get_config().replica_count});
   for (const auto deadline = SteadyClock::now() + failover_timeout;
        snapshot.holders.size() < required_count && SteadyClock::now() < deadline &&
        select_silent_nodes();

@@ -38,6 +38,7 @@ class ClusterSnapshot {
     std::vector<Holder> holders;            // The leader is last.
     std::map<NodeId, std::string> defects;  // The nodes whose copies are unusable, and why.
     KeyHash last_hash = UINT32_MAX;         // As in SplitState::range, from a holder.
+    std::size_t running_replica_count = 0;  // A node of 0.4.0 counts for every shard.
   };
   // For each shard, the nodes that have each state hash.
   using Hashes = std::map<ShardId, std::map<std::string, std::set<NodeId>>>;

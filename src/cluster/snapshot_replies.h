@@ -52,6 +52,10 @@ struct TransactionsReply {
   }
 };
 
+// Ends the error of a read_cells whose repeat continues the scan.
+inline constexpr std::string_view incomplete_chunk_message =
+    "the chunk is still incomplete, among deleted records or those of another shard";
+
 // Of read_cells.
 struct CellsReply {
   std::string_view pairs;   // Encoded StorePairs in key order.

@@ -36,6 +36,8 @@ struct KeyRange {
   // Scans and deletions pass over the keys for which get_stored_hash is outside this range. It
   // selects one of the replicas that share a generation after a split.
   HashRange hashes;
+  // A scan can pass over gigabytes of such keys, or of deleted ones. With this it may return early.
+  bool may_pause = false;
 };
 
 struct StoreBatch {
@@ -58,6 +60,9 @@ struct ScanResult {
   ByteBuffer pairs;  // Encoded StorePairs in key order.
   // The first key that was not returned, or empty if the range is exhausted.
   std::string next_key;
+  // The scan has ended early for KeyRange::may_pause. pairs may be empty, and next_key may be a
+  // deleted key or one of other hashes. Where that happens differs between replicas.
+  bool is_paused = false;
 };
 
 // A frozen state of the store, released with the last reference.

@@ -39,6 +39,7 @@ ShardHasher::ShardHasher(RecordStore& store, const FrozenShard& frozen)
       control_hash_(hash_bytes(frozen.control_state.encode_state())),
       pairs_{.bucket_hashes = std::vector<std::uint64_t>(record_bucket_count)} {
   remaining_range_.hashes = frozen.control_state.get_split().range;
+  remaining_range_.may_pause = true;
 }
 
 void ShardHasher::hash_next_chunk(std::function<void(const Result<std::size_t>&)> callback,

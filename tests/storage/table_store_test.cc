@@ -125,6 +125,28 @@ TEST_F(TableStoreTest, ScanThatSkipsAnotherShardYieldsAndKeepsItsChunk) {
   EXPECT_EQ(result.value().next_key, pairs[2].first);
 }
 
+TEST_F(TableStoreTest, ScanThatMayPauseReturnsAmongRecordsOfAnotherShard) {
+  reopen_store();
+  const Pairs expected_pairs{{make_record_prefix("z{own}") + "field", "value"}};
+  Pairs pairs;
+  for (int number = 0; number < 3000; ++number) {
+    pairs.emplace_back(make_record_prefix(fmt::format("m{{other}}{}", number)) + "field",
+                       std::string(1000, 'x'));
+  }
+  pairs.push_back(expected_pairs[0]);
+  write_pairs(pairs);
+  const KeyRange range{.begin = pairs[0].first,
+                       .end = expected_pairs[0].first + '\0',
+                       .hashes = {get_key_hash("own"), get_key_hash("own")},
+                       .may_pause = true};
+
+  const ScanResult result = scan_once(range, SIZE_MAX, nullptr);
+
+  EXPECT_TRUE(result.is_paused);
+  EXPECT_TRUE(result.pairs.is_empty());
+  EXPECT_EQ(scan_pairs(range, SIZE_MAX), expected_pairs);
+}
+
 TEST_F(TableStoreTest, SetsAsideStoreWhoseCatalogsAreBothDamaged) {
   overwrite_bytes("catalog.0", 10);
   flip_bit(find_file("catalog.1"), file_size(find_file("catalog.1")) - 1);

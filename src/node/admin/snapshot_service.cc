@@ -16,6 +16,8 @@ namespace {
 constexpr Duration snapshot_lifetime = std::chrono::seconds(60);
 // W6: a read takes milliseconds. After this time, the command uses the other replicas.
 constexpr std::chrono::seconds read_timeout{5};
+// After this time the command must repeat a call whose scans pause, before that times out.
+constexpr std::chrono::seconds max_call_duration{5};
 // A read that has yielded for this long runs all the same, so that its command ends.
 constexpr Duration max_yield_time = std::chrono::seconds(2);
 constexpr std::size_t max_set_count = 16;
@@ -126,7 +128,7 @@ const SnapshotService::SnapshotSet* SnapshotService::find_shared_set(
 }
 
 void SnapshotService::run_timers() {
-  if (running_read_ && node_.get_time() - running_read_->time > read_timeout) {
+  if (running_read_ && node_.get_time() - running_read_->start_time > read_timeout) {
     queued_reads_.push_front(std::move(*running_read_));
     running_read_.reset();
   }
@@ -258,7 +260,14 @@ void SnapshotService::list_snapshots(const Request& request) {
       items.back()["error"] = describe_read_timeout();
     }
   }
-  request.responder.send_json({{"snapshots", std::move(items)}, {"split_hashes", split_hashes}});
+  std::vector<ShardId> replicas;
+  for (const Replica* replica : node_.get_replicas()) {
+    if (!replica->get_raft_state().is_inactive()) {
+      replicas.push_back(replica->get_shard());
+    }
+  }
+  request.responder.send_json(
+      {{"snapshots", std::move(items)}, {"split_hashes", split_hashes}, {"replicas", replicas}});
 }
 
 void SnapshotService::hash_snapshots(const Request& request) {
@@ -325,9 +334,13 @@ void SnapshotService::read_cells(const Request& request) {
   const auto decode_argument = [&](const char* name) {
     return absl::HexStringToBytes(arguments.at(name).get<std::string>());
   };
-  queued_reads_.push_back({request.label, arguments.at("shard"), decode_argument("key_prefix"),
-                           decode_argument("cursor"), arguments.at("is_hash_only"),
-                           request.responder, node_.get_time()});
+  queued_reads_.push_back({request.label,
+                           arguments.at("shard"),
+                           arguments.at("is_hash_only"),
+                           request.responder,
+                           node_.get_time(),
+                           node_.get_time(),
+                           {decode_argument("key_prefix"), decode_argument("cursor")}});
   start_reads();
 }
 
@@ -338,10 +351,10 @@ void SnapshotService::start_reads() {
   }
   while (!is_reading_ && !queued_reads_.empty() &&
          (node_.get_worker().get_work_scheduler().may_run(Activity::Backup) ||
-          node_.get_time() > queued_reads_.front().time + max_yield_time)) {
+          node_.get_time() > queued_reads_.front().start_time + max_yield_time)) {
     CellRead read = std::move(queued_reads_.front());
     queued_reads_.pop_front();
-    const SnapshotSet* const set = find_set(read.label, read.responder);
+    SnapshotSet* const set = find_set(read.label, read.responder);
     const FrozenShard* const frozen =
         set != nullptr ? find_frozen_shard(*set, read.shard, read.responder) : nullptr;
     if (frozen != nullptr && frozen->snapshot == nullptr) {
@@ -353,13 +366,21 @@ void SnapshotService::start_reads() {
                                            "the replicas of shard {} differ; see `tandemkv status`",
                                            read.shard));
     } else if (frozen != nullptr) {
-      KeyRange range = get_key_prefix_range(frozen->generation_prefix, read.key_prefix);
-      range.begin = std::clamp(frozen->generation_prefix + read.cursor, range.begin, range.end);
+      PartialChunk& chunk = read.chunk;
+      if (std::optional<PartialChunk>& saved = set->snapshots.at(read.shard).partial_chunk;
+          saved && saved->key_prefix == chunk.key_prefix && saved->cursor == chunk.cursor) {
+        chunk = *std::exchange(saved, std::nullopt);
+      }
+      KeyRange range = get_key_prefix_range(frozen->generation_prefix, chunk.key_prefix);
+      range.begin = std::clamp(std::max(frozen->generation_prefix + chunk.cursor, chunk.next_key),
+                               range.begin, range.end);
       range.hashes = frozen->control_state.get_split().range;
-      read.time = node_.get_time();
+      range.may_pause = true;
+      const std::size_t max_bytes = chunk_bytes - std::min(chunk.pairs.size(), chunk_bytes - 1);
+      read.start_time = node_.get_time();
       running_read_ = std::move(read);
       is_reading_ = true;
-      node_.get_store().scan_range(std::move(range), chunk_bytes, frozen->snapshot,
+      node_.get_store().scan_range(std::move(range), max_bytes, frozen->snapshot,
                                    std::bind_front(&SnapshotService::finish_read, this));
     }
   }
@@ -367,20 +388,45 @@ void SnapshotService::start_reads() {
 
 void SnapshotService::finish_read(const Result<ScanResult>& result) {
   is_reading_ = false;
-  if (const std::optional<CellRead> read = std::exchange(running_read_, std::nullopt);
+  if (std::optional<CellRead> read = std::exchange(running_read_, std::nullopt);
       read && !result.is_ok()) {
     read->responder.send_error(result.get_status());
   } else if (read) {
     // So a disk or a CPU that is busy with players gets fewer of these reads.
     node_.get_worker().get_work_scheduler().charge_activity(
-        Activity::Backup, (node_.get_time() - read->time).count());
-    CellsReply reply{result->pairs.get_view(), result->next_key};
-    reply.cursor.remove_prefix(std::min(reply.cursor.size(), generation_prefix_bytes));
-    reply.hash = hash_chunk(reply.pairs, reply.cursor);
-    read->responder.send_bytes(
-        encode_to_string(read->is_hash_only ? CellsReply{.hash = reply.hash} : reply));
+        Activity::Backup, (node_.get_time() - read->start_time).count());
+    add_scan_result(std::move(*read), *result);
   }
   start_reads();
+}
+
+// Replicas compare their chunks, so each must be what one scan without a pause would return.
+void SnapshotService::add_scan_result(CellRead read, const ScanResult& result) {
+  PartialChunk& chunk = read.chunk;
+  CellsReply reply{result.pairs.get_view(), result.next_key};
+  if (chunk.pairs.size() >= chunk_bytes && !result.pairs.is_empty()) {
+    StorePair next_pair;
+    Decoder(result.pairs.get_view())(next_pair);
+    reply = {chunk.pairs, next_pair.key};
+  } else if (result.is_paused) {
+    chunk.pairs += reply.pairs;
+    chunk.next_key = result.next_key;
+    read.start_time = node_.get_time();
+    if (read.start_time - read.arrival_time < max_call_duration) {
+      queued_reads_.push_back(std::move(read));
+    } else if (SnapshotSet* const set = find_set(read.label, read.responder);
+               set != nullptr && find_frozen_shard(*set, read.shard, read.responder) != nullptr) {
+      set->snapshots.at(read.shard).partial_chunk = std::move(chunk);
+      read.responder.send_error({ErrorCode::Overloaded, std::string(incomplete_chunk_message)});
+    }
+    return;
+  } else if (!chunk.pairs.empty()) {
+    reply.pairs = chunk.pairs += reply.pairs;
+  }
+  reply.cursor.remove_prefix(std::min(reply.cursor.size(), generation_prefix_bytes));
+  reply.hash = hash_chunk(reply.pairs, reply.cursor);
+  read.responder.send_bytes(
+      encode_to_string(read.is_hash_only ? CellsReply{.hash = reply.hash} : reply));
 }
 
 void SnapshotService::release_cells(const Request& request) {

@@ -22,10 +22,18 @@ class SnapshotService {
   void handle_close(ConnectionId connection);
 
  private:
+  // What the paused scans for one chunk have read.
+  struct PartialChunk {
+    std::string key_prefix;  // These two are the arguments of the call.
+    std::string cursor;
+    std::string pairs;
+    std::string next_key;
+  };
   struct Snapshot {
     FrozenShard frozen;  // Its store snapshot is null after release_cells.
     std::uint64_t transaction_hash = 0;
     std::optional<Result<ShardHashes>> hashes;
+    std::optional<PartialChunk> partial_chunk;
   };
   struct SnapshotSet {
     Instant expiry_time;
@@ -43,11 +51,11 @@ class SnapshotService {
   struct CellRead {
     std::string label;
     ShardId shard{};
-    std::string key_prefix;
-    std::string cursor;
     bool is_hash_only = false;
     AdminResponder responder;
-    Instant time;  // Of its arrival, and then of its start.
+    Instant arrival_time;
+    Instant start_time;  // Of its last scan.
+    PartialChunk chunk;
   };
   struct Request {
     const std::string& label;
@@ -75,6 +83,7 @@ class SnapshotService {
   [[nodiscard]] const SnapshotSet* find_shared_set(const std::string& name) const;
   void start_reads();
   void finish_read(const Result<ScanResult>& result);
+  void add_scan_result(CellRead read, const ScanResult& result);
   [[nodiscard]] std::vector<Replica*> get_serving_leaders() const;
   // Also ends the plan and the pause of writes of each such set.
   void release_sets(const std::function<bool(const SnapshotSet&)>& is_released);

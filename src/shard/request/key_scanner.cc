@@ -119,6 +119,7 @@ void KeyScanner::read_store(std::string_view previous_key, std::size_t remaining
   std::string record_prefix;
   append_record_prefix(record_prefix, generation_prefix, previous_key);
   range.begin = std::clamp(get_prefix_range(record_prefix).end, range.begin, range.end);
+  range.may_pause = true;
   auto handle_result = [this, remaining_read_count,
                         lifetime = std::weak_ptr(lifetime_)](const Result<ScanResult>& result) {
     if (lifetime.expired()) {
@@ -163,6 +164,13 @@ std::optional<std::string> KeyScanner::add_stored_keys(const ScanResult& result)
   if (!is_added) {
     COVER_BRANCH("K1_read_ends_before_fields");
     page_->add_key(key, StoreDeadline);
+  }
+  // The next read skips the rest of the record at the pause, which can also have fields.
+  if (result.is_paused) {
+    if (std::string paused_key = get_record_key(result.next_key); paused_key != key) {
+      key = std::move(paused_key);
+      page_->add_key(key, StoreDeadline);
+    }
   }
   if (result.next_key.empty() || page_->ends_before(key)) {
     return std::nullopt;

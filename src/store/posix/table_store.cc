@@ -185,7 +185,10 @@ class TableStore final : public RecordStore {
     submit_read<ScanResult>(
         scan_worker_, range, [=](const KeyRange& keys) { return read_pairs(keys, *progress); },
         [=, this, callback = std::move(callback)](Result<ScanResult> result) {
-          if (progress->is_paused) {
+          if (progress->is_paused && range.may_pause) {
+            result->is_paused = true;
+            callback(std::move(result));
+          } else if (progress->is_paused) {
             submit_scan({std::move(result->next_key), range.end, range.hashes}, read_pairs,
                         callback, std::move(result->pairs));
           } else {

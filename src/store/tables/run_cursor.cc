@@ -94,15 +94,21 @@ MergingCursor::MergingCursor(StoreFiles& files, RunSpan runs, const ReadOptions&
   }
 }
 
-void MergingCursor::advance_entry() {
+std::size_t MergingCursor::advance_entry() {
+  std::size_t byte_count = 0;
+  const auto advance_cursor = [&](std::size_t position) {
+    RunCursor& cursor = *order_[position];
+    byte_count += cursor.get_key().size() + cursor.get_payload().size();
+    cursor.advance_entry();
+    restore_order(position);
+  };
   while (order_.size() > 1 && order_[1]->get_key() == order_[0]->get_key()) {
-    order_[1]->advance_entry();
-    restore_order(1);
+    advance_cursor(1);
   }
   if (!order_.empty()) {
-    order_[0]->advance_entry();
-    restore_order(0);
+    advance_cursor(0);
   }
+  return byte_count;
 }
 
 void MergingCursor::restore_order(std::size_t position) {

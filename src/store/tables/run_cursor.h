@@ -75,8 +75,9 @@ class MergingCursor {
     return order_.empty() ? nullptr : order_.front();
   }
   [[nodiscard]] const Status& get_status() const { return status_; }
+  // Returns the size of the entry and of the older ones that it hides.
   // Precondition: get_entry() is not null.
-  void advance_entry();
+  std::size_t advance_entry();
 
  private:
   // Moves the cursor at position, whose key has grown, back to its place in order_.

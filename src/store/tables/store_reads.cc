@@ -40,18 +40,15 @@ Result<ScanResult> read_pairs(StoreFiles& files, const GroupList& groups,
   for (auto group = seek_group(groups, options.begin);
        group != groups.end() && (*group)->prefix < options.end; ++group) {
     MergingCursor cursor(files, (*group)->runs, options);
-    for (; const RunCursor* entry = cursor.get_entry(); cursor.advance_entry()) {
-      if (entry->get_payload().empty()) {
-        continue;
-      }
-      if ((*group)->deleted_hashes.has_key(entry->get_key()) ||
+    while (const RunCursor* entry = cursor.get_entry()) {
+      if (entry->get_payload().empty() || (*group)->deleted_hashes.has_key(entry->get_key()) ||
           !has_stored_hash(options.hashes, entry->get_key())) {
         if (progress != nullptr && skipped_bytes >= ScanProgress::max_skipped_bytes) {
           progress->is_paused = true;
           result.next_key = entry->get_key();
           return result;
         }
-        skipped_bytes += entry->get_key().size() + entry->get_payload().size();
+        skipped_bytes += cursor.advance_entry();
         continue;
       }
       if (max_pair_count-- == 0 ||
@@ -68,6 +65,7 @@ Result<ScanResult> read_pairs(StoreFiles& files, const GroupList& groups,
         return value.get_status();
       }
       encode_fields(result.pairs, StorePair{entry->get_key(), *value});
+      cursor.advance_entry();
     }
     if (!cursor.get_status().is_ok()) {
       return cursor.get_status();

@@ -21,7 +21,7 @@ struct TableSnapshot final : StoreSnapshot {
   GroupList groups;
 };
 
-// A filter of hashes can skip gigabytes, while other scans wait for the thread. So a scan pauses
+// Deletions and other hashes can fill gigabytes, while scans wait for the thread. So a scan pauses
 // after this many skipped bytes, and continues in a later call with the same final result: replicas
 // compare their chunks, whose ends must not depend on the cells of another shard.
 struct ScanProgress {
