@@ -10,6 +10,6 @@ Found by a model-labelled tester in the [fix for backward jumps](backward-jump-d
 That loss is worse than a refusal, so the change was undone.
 
 **Fix.** The node cannot tell the two cases apart without NTP, but the monotonic clock is an upper bound in both. So it serves every record whose deadline is beyond that bound.
-A request that needs the present itself, to set a time to live, is still refused until `tandemkv clock confirm`, which the error names. The uptime is no third opinion here, since it is the monotonic clock plus the suspensions.
+A request that needs the present itself, to set a time to live, is still refused until `tandemkv clock confirm`, which the error names (`lone_node_sets_no_deadline_after_correction.py`). The uptime is no third opinion here, since it is the monotonic clock plus the suspensions.
 
 **Tests.** `SingleNodeClockTest.KeepsUpperBoundWhileEitherClockMayHaveJumped`, and the script, which CI runs.

@@ -11,6 +11,6 @@ A leader with fewer than three voters survives any suspension, so its writes alw
 
 **Cost.** One more round trip for those writes. Not measured.
 
-**Not covered.** After the same double fault, a causal read can find an overdue record, and a long time to live is short by the suspension. Followers that cannot elect another leader let it survive for longer.
+**Not covered.** After the same double fault, a long time to live is short by the suspension, and a causal read can find an overdue record (`suspended_client_and_leader_read_expired_lock.py`). No margin protects reads, since a deposed leader answers them too. Followers that cannot elect another leader let it survive for longer.
 
 **Tests.** `TimeAnchorScenario.RenewsNoExpiredRecordAfterSuspensionOfClientAndLeader` and `CountsShortTimeToLiveFromAfterSuspensionOfClientAndLeader`.
