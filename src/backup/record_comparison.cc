@@ -121,6 +121,10 @@ RecordSummary summarize_operations(const std::vector<Operation>& operations) {
       summary[deadline_name].text = std::to_string(operation.integer);
     }
   }
+  // X10. A backup of release 0.4.0 can have the deadline of a record without a field.
+  if (summary.size() == 1) {
+    summary.erase(deadline_name);
+  }
   return summary;
 }
 

@@ -502,3 +502,11 @@ def test_import_replaces_a_record_that_clients_write_continuously(target):
         for future in futures:
             future.result()
     assert get_output(target, "get", "auction", "item") == b"axe\n"
+
+
+def test_rollback_reports_no_creation_of_a_record_with_only_a_deadline(target):
+    # The backup has no field of "cart", and its deadline is in the 23rd century.
+    path = SOURCE_DIRECTORY / "tests/backup/release-0.4.0/deadline-without-fields"
+    output = get_output(target, "restore", path, "--key=cart", "--source-cluster=released",
+                        "--dry-run")
+    assert b"of which 0 differ" in output
