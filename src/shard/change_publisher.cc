@@ -193,7 +193,9 @@ bool ChangePublisher::resume_stream(Stream& stream) {
   const auto is_disputed = [&](std::string_view key) {
     return executor_.get_hash_mismatch().may_differ(key);
   };
-  if (stream.sent_index < get_unavailable_index() ||
+  // Z9: no notice describes the cells that a standby has received.
+  const bool precedes_role = stream.sent_index < executor_.get_latest().get_role_index();
+  if (stream.sent_index < get_unavailable_index() || precedes_role ||
       std::ranges::any_of(stream.keys, is_disputed)) {
     COVER_BRANCH("Z3_gap_reported");
     ++environment_.counters.subscription_gaps;
@@ -339,6 +341,11 @@ void ChangePublisher::publish_entry(LogIndex index, Pass& pass) {
   change_reader_.visit_changes(entry, is_subscribed, publish_record);
   if (entry.kind == EntryKind::Split) [[unlikely]] {
     announce_split(index, pass);
+  } else if (entry.kind == EntryKind::SetRole) [[unlikely]] {
+    // Z9: each client resets its stream, and is refused or gets a gap.
+    for (const auto& [connection, stream] : streams_) {
+      environment_.transport.send_message(connection, ChangeNotice{raft_.get_shard(), term_});
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/simulator/role_support.h"
 #include "tests/simulator/scenario_fixture.h"
 #include "wire/subscriptions.h"
 
@@ -60,6 +61,13 @@ class SubscriptionScenario : public ScenarioTest {
                                          [](const Envelope&, const auto&) { return true; });
   }
 
+  void change_role(ShardRole role, const std::string& cursor, const std::string& effects = {}) {
+    const PendingRole reply =
+        submit_role_change(wait_for_leader(), first_shard, {role, cursor}, effects);
+    wait_until("the change has a reply", [&] { return reply->has_value(); });
+    ASSERT_TRUE(reply->value().is_ok());
+  }
+
   const Log& get_log(SimulatedNode& node) {
     return node.find_replica(first_shard)->get_raft_state().get_log();
   }
@@ -87,6 +95,23 @@ TEST_F(SubscriptionScenario, DescribesEveryKindOfWrite) {
       ElementsAre("set name=Ada, set xp=5", "append log=a, append log=b", "delete_field name",
                   "delete_record, set new=1", "set_expiry", "expire_record"));
   EXPECT_THAT(take_lines(other_lines, 1), ElementsAre("set name=Ada"));
+}
+
+// Z9. The history lacks the writes of the record "copied".
+TEST_F(SubscriptionScenario, StandbyConfirmsNoSubscriptionAndEarlierOneGetsGap) {
+  start_cluster();
+  const Lines earlier_lines = start_subscription(open_session(), "copied", /*is_recorded=*/false);
+  EXPECT_THAT(take_lines(earlier_lines, 1), ElementsAre("subscribed"));
+  change_role(ShardRole::Standby, "1");
+  const Lines later_lines = start_subscription(open_session(), "copied", /*is_recorded=*/false);
+  run_for(20ms);
+  change_role(ShardRole::Standby, "2", encode_to_string(Effect{"copied", "fname", "bAda"}));
+  EXPECT_THAT(*later_lines, ElementsAre());
+
+  change_role(ShardRole::Primary, "3");
+  run_for(1s);  // A later trim of the log would also cause a gap.
+  EXPECT_THAT(*earlier_lines, ElementsAre("gap"));
+  EXPECT_THAT(take_lines(later_lines, 1), ElementsAre("subscribed"));
 }
 
 TEST_F(SubscriptionScenario, DescribesChangesOfCollections) {

@@ -105,7 +105,7 @@ void RequestRules::run_attempt(Attempt& attempt) {
     case RequestKind::CloseClient:
       return executor_.add_closed_client(request.id.client);
     case RequestKind::Subscribe:
-      return handle_subscription_(attempt);
+      return refuse_for_role(attempt) ? void() : handle_subscription_(attempt);
     case RequestKind::DeferCancellation:
       return locks_.get_deferrals().add_deferral(attempt.connection, request);
     case RequestKind::ReadTime:
