@@ -82,7 +82,7 @@ Status run_promotion(AdminClient& admin, const StandbyArguments& arguments) {
   const PromotionKind kind = arguments.is_planned ? PromotionKind::Switchover
                              : arguments.is_drill ? PromotionKind::Drill
                                                   : PromotionKind::Failover;
-  const Result<PromotionResult> result =
+  const Result<StandbyCursor> result =
       promote_standby(standby, {kind, arguments.is_primary_down}, ProgressPrinter());
   if (!result.is_ok()) {
     return result.get_status();
@@ -90,11 +90,7 @@ Status run_promotion(AdminClient& admin, const StandbyArguments& arguments) {
   fmt::print(
       "Promoted, with the records of cluster {} as of {}.\n",
       format_name_and_id(catalog->get_identity().cluster_name, catalog->get_identity().cluster_id),
-      describe_cursor(result->cursor));
-  if (!result->omission.empty()) {
-    fmt::print(stderr, "warning: the promoted cluster lacks later writes, since {}\n",
-               result->omission);
-  }
+      describe_cursor(*result));
   return {};
 }
 

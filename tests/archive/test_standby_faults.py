@@ -60,6 +60,19 @@ def test_a_promotion_serves_only_with_a_confirmed_fence(primary, standby, archiv
         lambda: primary.run_client_command("standby", "status") == "4 shards: fenced\n")
 
 
+def test_a_promotion_warns_before_it_serves_a_cut_that_precedes_the_fence(standby, archive):
+    """A repeat does not choose the cut, so this command must warn even if it is killed."""
+    archivers = [archive.start_archiver(f"--part={number}/2") for number in (1, 2)]
+    archive.start_applier(standby)
+    wait_for_standby(standby, archive.wait_for_new_cut())
+    stop_process(archivers[1])
+    promotion = archive.start_process("standby", "promote", archive.url,
+                                      "--config", standby.config_path)
+    wait_for_condition(lambda: "primary" in standby.run_client_command("standby", "status"))
+    stop_process(promotion)
+    assert "no cut has followed the fence" in archive.log_path.read_text()
+
+
 @pytest.mark.parametrize("fault", ["damaged_segment", "missing_segment", "damaged_manifest"])
 def test_a_promotion_takes_the_last_complete_cut(primary, standby, archive, fault):
     archiver, applier = archive.start_archiver(), archive.start_applier(standby)

@@ -94,6 +94,13 @@ Status FenceResponder::run_step() {
   return status.is_ok() ? request_status : status;
 }
 
+Status FenceResponder::fence_after_promotion() {
+  const Result<bool> is_fence_needed = has_promotion();
+  FenceReplyIndex reply;
+  return is_fence_needed.is_ok() && *is_fence_needed ? fence_cluster(reply)
+                                                     : is_fence_needed.get_status();
+}
+
 // The object's existence suffices, so that a damaged or unreadable one fences too.
 Result<bool> FenceResponder::has_promotion() {
   ObjectStore& store = catalog_.get_store();

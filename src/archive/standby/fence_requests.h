@@ -47,6 +47,8 @@ class FenceResponder {
       : client_(client), catalog_(catalog), requests_(catalog, fence_request_directory) {}
 
   Status run_step();
+  // For an archiver that cannot start. It replies to no request, since no later reply would follow.
+  Status fence_after_promotion();
 
  private:
   Result<bool> has_promotion();

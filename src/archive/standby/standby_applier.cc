@@ -58,9 +58,9 @@ Result<bool> StandbyApplier::advance_shards() {
   using enum StandbyStage;
   Status status =
       std::chrono::steady_clock::now() < read_time_ ? Status() : standby_.read_shards(part_);
-  if (status.is_ok() && !standby_.select_stages(Promoting).empty()) {
-    is_finished_ = true;
-    return false;
+  const bool is_loading = !standby_.select_stages(None, Loading).empty();
+  if (status.is_ok() && !is_loading && !standby_.select_stages(Promoting).empty()) {
+    return handle_promotion();
   }
   if (status.is_ok() && !standby_.select_stages(None, None).empty()) {
     status = claim_shards();
@@ -81,9 +81,30 @@ Result<bool> StandbyApplier::advance_shards() {
     return has_advanced;
   }
   const Result<StandbyShards::Selection> shards = select_shards_to_reload();
-  return shards.is_ok() && !shards->empty()
-             ? start_reload(*shards, has_advanced.get_status().message)
-             : has_advanced;
+  if (!shards.is_ok()) {
+    return shards.get_status();
+  }
+  return shards->empty() ? has_advanced : start_reload(*shards, has_advanced.get_status().message);
+}
+
+// CB13: a promotion can take some shards while others are reloaded. It can then choose no cut.
+Result<bool> StandbyApplier::handle_promotion() {
+  using enum StandbyStage;
+  if (const Status status = all_parts_.read_shards(); !status.is_ok()) {
+    return status;
+  }
+  std::uint64_t gap_count = 0;
+  for (const StandbyShard* shard : all_parts_.select_stages()) {
+    gap_count = std::max(gap_count, shard->cursor.gap_count);
+  }
+  StandbyShards::Selection shards = standby_.select_stages(Following, Promoting);
+  std::erase_if(shards,
+                [&](const StandbyShard* shard) { return shard->cursor.gap_count >= gap_count; });
+  if (!shards.empty()) {
+    return start_reload(shards, "other shards have passed a gap, so no cut can be promoted");
+  }
+  is_finished_ = all_parts_.select_stages(None, Loading).empty();
+  return false;
 }
 
 // Those behind a gap or a pruning. Unasked, it gives up only a state that cannot be promoted.
@@ -103,7 +124,10 @@ Result<StandbyShards::Selection> StandbyApplier::select_shards_to_reload() {
     }
   }
   if (!shards.empty() && !(has_gap && reloads_after_gap_)) {
-    if (CompleteCutSearch(standby_, report_progress_).find_last_cut().get_status().code !=
+    if (const Status status = all_parts_.read_shards(); !status.is_ok()) {
+      return status;
+    }
+    if (CompleteCutSearch(all_parts_, report_progress_).find_last_cut().get_status().code !=
         ErrorCode::IoError) {
       shards.clear();
     }
@@ -213,7 +237,8 @@ Result<bool> StandbyApplier::apply_next_cuts() {
     spdlog::info("the standby follows the archive, and has reached {} (cut:{})",
                  format_archive_time(first_cursor.time_ms), first_cursor.manifest_number);
   }
-  if (first_number == reachable->number && reachable->number < last.number) {
+  // A cursor is later if the archive has lost its last cuts before the gap.
+  if (first_number >= reachable->number && reachable->number < last.number) {
     return make_error(ErrorCode::Unavailable,
                       "a gap of the archive follows {}; the standby can be promoted at that cut, "
                       "and follows again after `standby follow --reload-after-gap`",

@@ -17,6 +17,7 @@ class StandbyApplier {
   StandbyApplier(const AdminClient& admin, CatalogPool& pool, BackupPart part,
                  bool reloads_after_gap, ProgressHandler report_progress)
       : standby_(admin, pool),
+        all_parts_(admin, pool),
         part_(part),
         reloads_after_gap_(reloads_after_gap),
         report_progress_(std::move(report_progress)),
@@ -39,6 +40,7 @@ class StandbyApplier {
   };
 
   Result<bool> advance_shards();
+  Result<bool> handle_promotion();
   Result<bool> apply_next_cuts();
   Result<StandbyShards::Selection> select_shards_to_reload();
   Result<bool> start_reload(const StandbyShards::Selection& shards, std::string_view cause);
@@ -50,6 +52,7 @@ class StandbyApplier {
   Result<bool> load_shards();
 
   StandbyShards standby_;
+  StandbyShards all_parts_;  // Only read, since a promotion needs one cut for all of them.
   const BackupPart part_;
   const bool reloads_after_gap_;  // Even while the cut before it can be promoted.
   const ProgressHandler report_progress_;

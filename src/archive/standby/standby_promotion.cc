@@ -72,7 +72,7 @@ class Promotion {
                           : status;
   }
 
-  PromotionResult get_result() { return {get_first_cursor(), omission_}; }
+  const StandbyCursor& get_first_cursor() { return standby_.select_stages().front()->cursor; }
 
   // Adds the commands that end the state in which neither cluster serves.
   [[nodiscard]] Status add_remedy(Status error) const {
@@ -88,7 +88,6 @@ class Promotion {
   }
 
  private:
-  const StandbyCursor& get_first_cursor() { return standby_.select_stages().front()->cursor; }
   bool is_cut_chosen() { return get_first_cursor().final_number != 0; }
 
   Status read_shards() {
@@ -270,13 +269,19 @@ class Promotion {
     cursor.final_number = cut->manifest.number;
     cursor.final_kind = kind_;
     cursor.fence_digest = fence_digest_;
-    status =
-        standby_.select_stages().front()->store_cursor(standby_.get_client(), std::move(cursor));
-    if (status.is_ok() && !cut->problem.is_ok()) {
-      omission_ = fmt::format("the cuts from cut:{} to cut:{} are incomplete: {}",
-                              cut->manifest.number + 1, cut->last_number, cut->problem.message);
+    // This command may not finish, and a repeat does not search again.
+    if (!cut->problem.is_ok()) {
+      fmt::print(stderr,
+                 "warning: the promoted cluster lacks later writes, since the cuts from cut:{} to "
+                 "cut:{} are incomplete: {}\n",
+                 cut->manifest.number + 1, cut->last_number, cut->problem.message);
+    } else if (needs_confirmation_ && compute_cut_digest(cut->manifest.index) != fence_digest_) {
+      fmt::print(stderr,
+                 "warning: the promoted cluster lacks the writes after {}, since no cut has "
+                 "followed the fence; that needs `archive run` for every part\n",
+                 describe_manifest(cut->manifest));
     }
-    return status;
+    return standby_.select_stages().front()->store_cursor(standby_.get_client(), std::move(cursor));
   }
 
   Status finish_cut() {
@@ -319,19 +324,18 @@ class Promotion {
   bool is_claimed_ = false;  // The archive has a promotion of this standby.
   bool is_prepared_ = false;
   std::uint64_t fence_digest_ = 0;  // Of the reply to fence_primary.
-  std::string omission_;
 };
 
 }  // namespace
 
-Result<PromotionResult> promote_standby(StandbyShards& standby, PromotionOptions options,
-                                        const ProgressHandler& report_progress) {
+Result<StandbyCursor> promote_standby(StandbyShards& standby, PromotionOptions options,
+                                      const ProgressHandler& report_progress) {
   Promotion promotion(standby, options, report_progress);
   // The delay lets a concurrent command finish a long step.
   for (Duration max_delay = 20ms;; max_delay = std::min<Duration>(2 * max_delay, 5s)) {
     const Status status = promotion.run_attempt();
     if (status.code != ErrorCode::Conflict) {
-      return status.is_ok() ? Result(promotion.get_result()) : promotion.add_remedy(status);
+      return status.is_ok() ? Result(promotion.get_first_cursor()) : promotion.add_remedy(status);
     }
     report_progress(status.message);
     std::this_thread::sleep_for(max_delay * (make_random_seed() % 100 + 1) / 100);

@@ -9,14 +9,9 @@ struct PromotionOptions {
   bool is_primary_down = false;  // The operator's statement replaces the fence's confirmation.
 };
 
-struct PromotionResult {
-  StandbyCursor cursor;  // Of the first shard.
-  std::string omission;  // Which later cuts of the archive it lacks, and why. Empty if none.
-};
-
 // CB13: brings all shards to one cut, and makes them serve. Every step is repeatable, also
-// concurrently.
-Result<PromotionResult> promote_standby(StandbyShards& standby, PromotionOptions options,
-                                        const ProgressHandler& report_progress);
+// concurrently. Returns the cursor of the first shard.
+Result<StandbyCursor> promote_standby(StandbyShards& standby, PromotionOptions options,
+                                      const ProgressHandler& report_progress);
 
 }  // namespace tandemkv

@@ -55,6 +55,13 @@ Status Archiver::start_threads(AdminClient& admin) {
       root.is_ok() ? find_partitioning(*root, options_.part.count) : root.get_status();
   if (Status status = partitioning.is_ok() ? enable_cuts(admin, *map) : partitioning.get_status();
       !status.is_ok()) {
+    // CB14: a promotion can pass the damaged manifest that stops this process.
+    RoleClient client(admin);
+    if (const Status fence_status =
+            root.is_ok() ? FenceResponder(client, *root).fence_after_promotion() : Status();
+        !fence_status.is_ok()) {
+      spdlog::error("cannot fence the cluster after a promotion: {}", fence_status.message);
+    }
     return status;
   }
   const SegmentStream stream{*partitioning, options_.part.number};
