@@ -838,8 +838,12 @@ TEST_P(ConflictScenario, VoterSendsNoMissingEntriesWithoutChecksumsToCandidate) 
 
 TEST_P(ConflictScenario, KeepsVersionWhoseReplicaHasHadReadError) {
   SimulatedNode& suspect = start_with_conflict();
-  suspect.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Unreadable);
-  ASSERT_TRUE(execute_request(open_idle_session(), make_write("1")).is_ok());
+  // A single error could end by a complete read before a snapshot would start.
+  for (int round = 0; round < 50; ++round) {
+    suspect.find_replica(first_shard)->get_integrity().record_damage(CellCondition::Unreadable);
+    ASSERT_TRUE(execute_request(open_idle_session(), make_write("1")).is_ok());
+    run_for(100ms);
+  }
   run_for(60s);
 
   EXPECT_EQ(suspect.get_counters().installed_snapshots, 0);
