@@ -178,7 +178,8 @@ struct ShardInfo {
   std::int64_t client_expiry_us = Settings().client_expiry.count();
   bool has_strong_only_fields = false;
   std::uint32_t leaderless_ms = 0;  // H6: for how long the sender's replica has known no leader.
-  std::uint32_t unused_level = 3;   // Encoded twice.
+  std::uint32_t unused_level = 3;
+  std::uint32_t unused_sender_level = 3;
   ClusterVersion cluster_version = min_cluster_version;  // Of the sender's map.
   TermLeaders recent_leaders;  // N6: the last ones in the sender's log, and that of term.
   std::string_view advice;     // What an operator may have to do before the shard serves, or empty.
@@ -192,7 +193,7 @@ struct ShardInfo {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.shard, self.term, self.leader, self.view, self.voters, self.client_floor,
           self.time_ms, self.cluster_id, self.client_expiry_us, self.has_strong_only_fields,
-          self.leaderless_ms, self.unused_level, self.unused_level);
+          self.leaderless_ms, self.unused_level, self.unused_sender_level);
     visit.visit_added(self.cluster_version);
     visit.visit_added(self.recent_leaders);
     visit.visit_added(self.advice);
