@@ -91,6 +91,68 @@ def test_continues_after_the_loss_of_a_segment_that_no_manifest_follows(cluster,
     assert "Verified" in archive.run_command("archive", "verify", archive.url).stdout
 
 
+@pytest.mark.parametrize("repartition_count", [1, 2])
+def test_takes_new_bases_after_the_loss_of_a_former_stream(cluster, archive, repartition_count):
+    for number in range(repartition_count + 1):
+        if number > 0:
+            archive.kill_archivers()
+            archive.run_command("archive", "repartition", archive.url, "1")
+        archive.start_archiver()
+        archive.wait_for_new_cut()
+        set_records(cluster, str(number))
+        archive.wait_for_new_cut()
+    shutil.rmtree(archive.path / "segments" / f"{repartition_count - 1}-1-of-1")
+    wait_for_condition(lambda: archive.run_command(
+        "export", "--archive", archive.url, "--at=latest",
+        is_expected_to_fail=None).returncode == 0)
+    assert list_values(archive, "latest") == {str(repartition_count)}
+
+
+def test_starts_no_stream_of_a_reverted_partitioning(cluster, archive, tmp_path):
+    archive.start_archiver()
+    archive.wait_for_new_cut()
+    archive.kill_archivers()
+    shutil.copytree(archive.path, tmp_path / "snapshot")
+    set_records(cluster, "early")
+    archive.run_command("archive", "repartition", archive.url, "1")
+    archiver = archive.start_archiver()
+    archive.wait_for_new_cut()
+    archive.path.rename(tmp_path / "former")
+    (tmp_path / "snapshot").rename(archive.path)
+    assert archiver.wait(60) == 1
+    set_records(cluster, "late")
+    archive.start_archiver()
+    archive.wait_for_new_cut()
+    assert archive.export_records("latest", "--allow-incomplete") == \
+        archive.export_records("latest")
+
+
+def test_renewal_takes_bases_after_the_loss_of_an_earlier_renewal(cluster, archive):
+    archive.start_archiver()
+    archive.wait_for_new_cut()
+    archive.run_command("archive", "renew", archive.url)
+    shutil.rmtree(archive.path / "renewals")
+    bases = set(archive.path.glob("bases/*/*/index"))
+    archive.run_command("archive", "renew", archive.url)
+    assert {path.parts[-3] for path in set(archive.path.glob("bases/*/*/index")) - bases} == \
+        {"0", "1"}
+
+
+def test_pruning_keeps_the_bases_of_a_child_that_the_first_cut_lacks(cluster, archive):
+    set_records(cluster, "name")
+    archive.start_archiver()
+    archive.wait_for_new_cut()
+    cluster.run_client_command("shard", "split", "--to=3")
+    archive.wait_for_new_cut()
+    archive.run_command("archive", "renew", archive.url)
+    cut = archive.wait_for_new_cut()
+    archive.run_command("archive", "renew", archive.url)
+    archive.kill_archivers()
+    archive.run_command("archive", "prune", archive.url, "--retention=168h")
+    assert list_values(archive, cut) == {"name"}
+    assert "Verified" in archive.run_command("archive", "verify", archive.url).stdout
+
+
 with_fast_purge = pytest.mark.parametrize("cluster", [[
     "--set=settings.client_expiry=1s", "--set=settings.checkpoint_interval=1s"]], indirect=True)
 

@@ -14,6 +14,10 @@ void update_log_ends(ArchiveTail& tail, SegmentId id, const SegmentIndex& segmen
     ArchiveTail::LogEnd& end =
         tail.log_ends.try_emplace(chunk.shard, ArchiveTail::LogEnd{{.cut = {0, unknown_detail}}})
             .first->second;
+    // A stream whose manifests are lost can end before the last cut.
+    if (chunk.next_index <= end.item.cut.index) {
+      continue;
+    }
     CutDetail detail = chunk.cuts.empty() ? end.item.cut.detail : chunk.cuts.back().detail;
     detail.hashes = chunk.hashes;
     end = {{chunk.shard, {chunk.next_index - 1, detail}, id, chunk.base, chunk.gapless_index},

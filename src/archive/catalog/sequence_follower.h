@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <string>
+#include <type_traits>
 #include <utility>
 
 #include "archive/catalog/archive_catalog.h"
@@ -78,7 +79,10 @@ class SequenceFollower {
     const Status status = read_new_objects();
     const Result<std::uint64_t> first_number =
         status.is_ok() ? catalog_.find_first_number(directory_) : status;
-    if (first_number.is_ok() && *first_number == number && last_.number > number) {
+    // Segment 1 is the first without any pruning too, and cuts need it after a repartitioning.
+    const bool may_be_needed = std::is_same_v<Index, SegmentIndex> && number == 1;
+    if (first_number.is_ok() && *first_number == number && last_.number > number &&
+        !may_be_needed) {
       return catalog_.get_store().delete_object(make_numbered_name(directory_, number));
     }
     return first_number.get_status();

@@ -187,9 +187,17 @@ Result<std::uint64_t> prune_archive(CatalogPool& pool, Duration retention) {
     }
   }
   ObjectNames names;
-  // After the store has lost segments, their successors can name an earlier base again.
-  Bases bases = list_bases(first->index);
-  std::ranges::copy(list_bases(last->index), std::back_inserter(bases));
+  // After the store has lost segments, their successors can name an earlier base again. A child
+  // without a base of its own in first needs all of its bases.
+  const Bases first_bases = list_bases(first->index);
+  Bases bases = first_bases;
+  for (const BaseReference& base : list_bases(last->index)) {
+    if (std::ranges::any_of(first_bases, [&](const BaseReference& first_base) {
+          return first_base.id.shard == base.id.shard;
+        })) {
+      bases.push_back(base);
+    }
+  }
   Status status = list_unneeded_objects(catalog, bases, names);
   status = status.is_ok() ? delete_objects(pool, names) : status;
   if (const std::int64_t lag_ms = last->index.get_earliest_time_ms() - read_unix_time_ms();
@@ -215,17 +223,29 @@ Status renew_bases(ArchiveCatalog& catalog, const ProgressHandler& report_progre
   if (!last_number.is_ok()) {
     return last_number.get_status();
   }
-  // A renewal that another command has created since the listing serves as well.
-  if (const Result<bool> is_created =
-          catalog.create_object(make_numbered_name(renewal_directory, *last_number + 1),
-                                RenewalIndex{read_unix_time_ms()});
-      !is_created.is_ok()) {
-    return is_created.get_status();
-  }
   report_progress("waiting for new bases, which need `archive run` for every part");
-  return BaseFollower(catalog).wait_for_bases([&](const Bases& bases) {
+  // The store may have lost renewals whose numbers the bases have.
+  std::uint64_t used_number = *last_number;
+  BaseFollower follower(catalog);
+  Status status = follower.wait_for_bases([&](const Bases& bases) {
+    for (const BaseReference& base : bases) {
+      used_number = std::max(used_number, base.renewal_number);
+    }
+    return true;
+  });
+  // A renewal that another command has created since the listing serves as well.
+  for (std::uint64_t number = *last_number; status.is_ok() && number <= used_number; ++number) {
+    status = catalog
+                 .create_object(make_numbered_name(renewal_directory, number + 1),
+                                RenewalIndex{read_unix_time_ms()})
+                 .get_status();
+  }
+  if (!status.is_ok()) {
+    return status;
+  }
+  return follower.wait_for_bases([&](const Bases& bases) {
     const std::size_t renewed_count = std::ranges::count_if(
-        bases, [&](const BaseReference& base) { return base.renewal_number > *last_number; });
+        bases, [&](const BaseReference& base) { return base.renewal_number > used_number; });
     report_progress(fmt::format("{} of {} shards have a new base; each needs `archive run`",
                                 renewed_count, bases.size()));
     return renewed_count == bases.size();

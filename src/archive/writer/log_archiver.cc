@@ -89,6 +89,12 @@ Status LogArchiver::continue_previous_partitioning() {
   if (!manifest.is_ok()) {
     return manifest.get_status();
   }
+  // No process would continue or prune this stream. The ManifestWriter ends this one.
+  if (manifest->number != 0 && manifest->index.partitioning != stream_.partitioning) {
+    return make_error(ErrorCode::Unavailable,
+                      "cut:{} has another partitioning than at the start of this process",
+                      manifest->number);
+  }
   std::map<SegmentStream, SegmentId> last_segments;
   for (const ManifestIndex::Shard& item : manifest->index.shards) {
     SegmentId& segment = last_segments[item.segment.stream];

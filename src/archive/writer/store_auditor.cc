@@ -5,6 +5,45 @@
 #include <algorithm>
 
 namespace tandemkv {
+namespace {
+
+struct SequenceRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+};
+using SegmentRanges = std::map<SegmentStream, SequenceRange>;
+
+// Returns the segments from the base of chunk to last, also those before any repartitioning.
+// first_segments caches the first one of each stream, which is empty if the store lacks it.
+Result<SegmentRanges> list_needed_segments(ArchiveCatalog& catalog, const SegmentChunk& chunk,
+                                           SegmentId last,
+                                           std::map<SegmentStream, SegmentIndex>& first_segments) {
+  const SegmentId earlier = chunk.base.earlier_segment;
+  SegmentRanges ranges;
+  while (last.stream.partitioning > earlier.stream.partitioning) {
+    ranges[last.stream] = {1, last.sequence};
+    if (!first_segments.contains(last.stream)) {
+      const auto segment = catalog.find_object<SegmentIndex>(make_segment_name({last.stream, 1}));
+      if (!segment.is_ok()) {
+        return segment.get_status();
+      }
+      first_segments[last.stream] = *segment ? (*segment)->index : SegmentIndex();
+    }
+    const std::vector<SegmentChunk>& chunks = first_segments.at(last.stream).chunks;
+    const auto link = std::ranges::find_if(chunks, [&](const SegmentChunk& first) {
+      return first.founder == chunk.founder && first.previous_segment.is_set() &&
+             first.previous_segment.stream.partitioning < last.stream.partitioning;
+    });
+    if (link == chunks.end()) {
+      return ranges;
+    }
+    last = link->previous_segment;
+  }
+  ranges[last.stream] = {earlier.sequence + 1, last.sequence};
+  return ranges;
+}
+
+}  // namespace
 
 Result<std::string> find_absent_base_object(ArchiveCatalog& catalog, BaseId id) {
   const auto base = catalog.find_object<BaseIndex>(make_base_name(id));
@@ -53,44 +92,43 @@ Status StoreAuditor::restore_identity() {
 
 Result<StoreAuditor::AbsentNames> StoreAuditor::find_absent_objects(
     const NumberedIndex<SegmentIndex>& last) {
-  // A base from before a repartitioning needs the rest of its stream, and all of this one.
-  std::map<SegmentStream, std::uint64_t> earlier_sequences;
+  std::map<SegmentStream, SegmentIndex> first_segments;
+  std::map<BaseId, SegmentRanges> base_ranges;
+  SegmentRanges all_ranges;
   for (const SegmentChunk& chunk : last.index.chunks) {
-    if (const auto& [stream, sequence] = chunk.base.earlier_segment; chunk.base.is_set()) {
-      std::uint64_t& earliest = earlier_sequences.try_emplace(stream, sequence).first->second;
-      earliest = std::min(earliest, sequence);
-      if (stream != stream_) {
-        earlier_sequences[stream_] = 0;
-      }
+    if (!chunk.base.is_set()) {
+      continue;
     }
+    Result<SegmentRanges> ranges =
+        list_needed_segments(catalog_, chunk, {stream_, last.number}, first_segments);
+    if (!ranges.is_ok()) {
+      return ranges.get_status();
+    }
+    for (const auto& [stream, range] : *ranges) {
+      SequenceRange& total = all_ranges.try_emplace(stream, range).first->second;
+      total = {std::min(total.first, range.first), std::max(total.last, range.last)};
+    }
+    base_ranges[chunk.base.id] = std::move(*ranges);
   }
-  std::map<SegmentStream, SegmentId> absent_segments;
-  for (const auto& [stream, sequence] : earlier_sequences) {
-    const std::string directory = make_stream_directory(stream);
-    Result<std::uint64_t> number =
-        stream == stream_ ? last.number : catalog_.find_last_number(directory);
-    number =
-        number.is_ok() ? catalog_.find_absent_number(directory, sequence + 1, *number) : number;
+  std::map<SegmentStream, std::uint64_t> absent_sequences;
+  for (const auto& [stream, range] : all_ranges) {
+    const Result<std::uint64_t> number =
+        catalog_.find_absent_number(make_stream_directory(stream), range.first, range.last);
     if (!number.is_ok()) {
       return number.get_status();
     }
-    absent_segments[stream] = {stream, *number};
+    absent_sequences[stream] = *number;
   }
   AbsentNames names;
-  for (const SegmentChunk& chunk : last.index.chunks) {
-    const BaseReference& base = chunk.base;
-    if (!base.is_set() || names.contains(base.id)) {
-      continue;
-    }
-    Result<std::string> name = find_absent_base_object(catalog_, base.id);
+  for (const auto& [id, ranges] : base_ranges) {
+    Result<std::string> name = find_absent_base_object(catalog_, id);
     if (!name.is_ok()) {
       return name.get_status();
     }
-    names[base.id] = std::move(*name);
-    for (const SegmentStream& stream : {base.earlier_segment.stream, stream_}) {
-      if (const SegmentId absent = absent_segments[stream];
-          absent.is_set() && absent > base.earlier_segment) {
-        names[base.id] = make_segment_name(absent);
+    names[id] = std::move(*name);
+    for (const auto& [stream, range] : ranges) {
+      if (const std::uint64_t sequence = absent_sequences.at(stream); sequence >= range.first) {
+        names[id] = make_segment_name({stream, sequence});
       }
     }
   }
