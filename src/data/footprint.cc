@@ -143,6 +143,14 @@ std::vector<Operation> add_reads_if(Operations operations, const auto& needs_rea
   return result;
 }
 
+// The test of the size spares a large request one search per operation.
+bool has_commuting_addition(Operations operations, std::string_view key) {
+  return operations.size() <= max_unpaced_operation_count &&
+         std::ranges::any_of(operations, [&](const Operation& operation) {
+           return is_commuting_addition(operation, operations) && operation.key == key;
+         });
+}
+
 struct SplitOperations {
   explicit SplitOperations(Operations operations) {
     for (const Operation& operation : operations) {
@@ -204,8 +212,12 @@ std::vector<Operation> add_record_reads(Operations operations) {
 
 std::vector<Operation> make_lock_footprint(Operations operations, bool is_replay) {
   return add_reads_if(operations, [&](const Operation& operation) {
-    return operation.is_mutation() ? !is_commuting_addition(operation, operations)
-                                   : reads_deadline(operation) && !is_replay;
+    if (operation.is_mutation()) {
+      return !is_commuting_addition(operation, operations);
+    }
+    // The lock of an addition already excludes every deletion in its record.
+    return reads_deadline(operation) && !is_replay &&
+           !has_commuting_addition(operations, operation.key);
   });
 }
 

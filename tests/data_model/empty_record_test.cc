@@ -1,5 +1,6 @@
 // X10: a record without a field has no deadline.
 
+#include "data/footprint.h"
 #include "tests/data_model/evaluator_fixture.h"
 
 namespace tandemkv {
@@ -91,6 +92,38 @@ TEST_F(EmptyRecordTest, SearchPassesDeletedFieldsInSlicesAndLoadsStoredOnes) {
     run_request(Request().delete_field("key", std::to_string(index)));
   }
   EXPECT_FALSE(has_deadline_cell());
+}
+
+TEST_F(EmptyRecordTest, SlidingWindowOfFieldsPassesOverNoDeletedOnes) {
+  constexpr int first_index = 1000;
+  constexpr int last_index = 3000;
+  max_slice_work_ = 1000000;  // So the last slice has all work of a request.
+  run_request(Request().set_field("key", std::to_string(first_index), "1").set_expiry("key", 5s));
+  for (int index = first_index; index < last_index; ++index) {
+    for (const Request& request :
+         {Request().set_field("key", std::to_string(index + 1), "1"),
+          Request().delete_field("key", std::to_string(index)), Request().get_expiry("key")}) {
+      ASSERT_TRUE(run_request(request).is_ok());
+      ASSERT_LT(evaluator_.get_slice_work(), 200) << "at index=" << index;
+    }
+  }
+  ASSERT_TRUE(has_deadline_cell());
+  run_request(Request().delete_field("key", std::to_string(last_index)));
+  EXPECT_FALSE(has_deadline_cell());
+}
+
+TEST_F(EmptyRecordTest, AdditionsThatReadDeadlineShareLock) {
+  const auto has_conflicting_locks = [](const Request& left, const Request& right) {
+    return has_lock_conflict(make_lock_footprint(left.get_operations()),
+                             make_lock_footprint(right.get_operations()));
+  };
+  const Request addition = Request().get_time_to_live("key").add_to_field("key", "a", 1);
+  const Request deletion = Request().delete_field("key", "b");
+  EXPECT_FALSE(has_conflicting_locks(addition, addition));
+  EXPECT_TRUE(has_conflicting_locks(addition, deletion));
+  EXPECT_TRUE(has_conflicting_locks(addition, Request().clear_expiry("key")));
+  EXPECT_TRUE(
+      has_conflicting_locks(Request().get_expiry("key").add_to_field("other", "a", 1), deletion));
 }
 
 TEST_F(EmptyRecordTest, StoredDeadlineOfEmptyRecordIsHiddenFromReads) {

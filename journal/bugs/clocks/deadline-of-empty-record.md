@@ -12,6 +12,6 @@ A stored deadline of an empty record is hidden from reads, and deleted by the re
 Any deletion of a field can now change the deadline, so for locks a read of the deadline reads all fields. Otherwise it would return the old deadline after the transaction had been acknowledged.
 A replayed prepare does not get this wider lock, which would exclude a complete write that the witnesses accepted beside it.
 
-**Cost.** On a record with a deadline, a write that deletes a field or names an absent one searches for the first field, as `set_expiry` does. A read of a deadline waits for the locks of the record's writers. Neither was measured.
+**Cost.** On a record with a deadline, a write that deletes a field or names an absent one searches for the first field, as `set_expiry` does. A read of a deadline waits for the locks of the record's writers. Both caused bugs: [slow searches](search-passes-deleted-fields.md), and [serialized additions](../transactions/deadline-read-serializes-additions.md).
 
 **Tests.** `EmptyRecordTest.*` and `EmptyRecordScenario.*`. Two tests of backups required the old deadline: one now requires its absence, and the other is gone, since no request creates its state.
