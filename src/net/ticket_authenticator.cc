@@ -73,10 +73,14 @@ class TicketAuthenticator::Cipher final : public PacketCipher {
   [[nodiscard]] Rights get_rights() const override { return remote_.rights; }
   [[nodiscard]] std::string describe_remote() const override { return remote_.description; }
   [[nodiscard]] bool is_revoked() const override {
-    return (!owner_.revocation_time_ ||
-            owner_.clock_.get_time() >= *owner_.revocation_time_ + revocation_delay_) &&
-           (!owner_.context_->is_trusted(remote_) ||
-            ticket_key_number_ != owner_.ticket_key_number_);
+    if (ticket_key_number_ == owner_.ticket_key_number_ && owner_.context_->is_trusted(remote_)) {
+      closing_time_.reset();
+      return false;
+    }
+    if (!closing_time_ && owner_.revocation_time_) {
+      closing_time_ = *owner_.revocation_time_ + revocation_delay_;
+    }
+    return !closing_time_ || owner_.clock_.get_time() >= *closing_time_;
   }
 
  private:
@@ -88,6 +92,8 @@ class TicketAuthenticator::Cipher final : public PacketCipher {
   const RemoteIdentity remote_;
   const std::uint32_t ticket_key_number_;
   const Duration revocation_delay_;
+  // Set while the ticket is void, so that a later reload does not postpone the stream's end.
+  mutable std::optional<Instant> closing_time_;
 };
 
 class TicketAuthenticator::Handshake final : public StreamHandshake {
@@ -188,7 +194,8 @@ void TicketAuthenticator::refresh_context() const {
   const bool has_new_ticket_key =
       node_id_ != NodeId::None && context_->get_ticket_key() != previous->get_ticket_key();
   ticket_key_number_ += has_new_ticket_key ? 1 : 0;
-  if (!revocation_time_ && (has_new_ticket_key || !context_->has_authorities_of(*previous))) {
+  // Within a running period, all streams whose delay has passed would close at once.
+  if (has_new_ticket_key || !context_->has_authorities_of(*previous)) {
     revocation_time_ = clock_.get_time();
   }
 }
