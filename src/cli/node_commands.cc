@@ -163,11 +163,19 @@ class NodeCommand {
                                                   : map_client_.fetch_map();
   }
 
+  // SP1: a shard moves only after its leader has reported the cancellation of its split. A split
+  // that is not cancelled can wait indefinitely, and its shard has no evacuated member.
+  static bool has_move_behind_split(const ClusterMap& map) {
+    return map.split.is_set() && map.split.is_cancelled &&
+           std::ranges::count(plan_moves(map, std::numeric_limits<std::size_t>::max()),
+                              map.split.shard, &ReplicaMove::shard) > 0;
+  }
+
   Status execute_changes(const std::vector<MapChange>& changes) {
     Result<ClusterMap> map = submit_changes(changes);
     const std::uint64_t version = map.is_ok() ? map->version : 0;
     for (ProgressPrinter report_progress; map.is_ok(); map = poll_map()) {
-      if (map->version >= version && map->moves.empty()) {
+      if (map->version >= version && map->moves.empty() && !has_move_behind_split(*map)) {
         fmt::print("No replica is moving (cluster map version {}).\n", map->version);
         if (!map->full_nodes.empty()) {
           fmt::print("Node {} has no disk space for another replica.\n",

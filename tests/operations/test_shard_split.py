@@ -104,6 +104,29 @@ def test_names_the_obstacle_and_cancels_at_the_timeout(cluster):
     cluster.run_client_command("shard", "transfer", "3", "3")
 
 
+def test_replacement_of_a_dead_node_cancels_a_split_and_waits_for_the_move():
+    with prepare_cluster(shard_count=1) as cluster:
+        cluster.create_cluster(1, 2, 3)
+        cluster.declare_nodes(4, 5, 6)
+        cluster.spawn_nodes(4, 5, 6)
+        cluster.run_client_command("node", "add", "4", "5")
+        cluster.wait_until_healthy()
+        status = cluster.get_status()
+        # A move of the metadata shard would outlast the cancellation.
+        dead_node_id = min(
+            set(status["shards"][0]["voters"]) - set(status["metadata_shard"]["voters"]))
+        cluster.kill_nodes(dead_node_id)
+        command = cluster.start_command("shard", "split", "--to", 2)
+        wait_until(lambda: f"node {dead_node_id} is not healthy"
+                   in cluster.run_client_command("status"))
+
+        cluster.run_client_command("node", "replace", str(dead_node_id), "6")
+
+        assert dead_node_id not in [node["id"] for node in cluster.get_status()["nodes"]]
+        command.kill()
+        command.communicate()
+
+
 def test_added_and_wiped_nodes_get_children(cluster):
     with start_load(cluster, [f"player:{index},bank:{index}" for index in range(4)]) as load:
         load.wait_for_rounds(5)
