@@ -16,7 +16,7 @@
 namespace tandemkv {
 namespace {
 
-constexpr std::array ending_signals{SIGHUP, SIGINT, SIGTERM};
+constexpr std::array ending_signals{SIGHUP, SIGINT, SIGPIPE, SIGTERM};
 constexpr const char* signal_variable = "TANDEMKV_INTERRUPTING_SIGNAL";
 constexpr std::chrono::seconds fence_timeout{10};
 
@@ -29,6 +29,16 @@ struct ProgramImage {
 };
 const ProgramImage* program_image = nullptr;
 
+// Ends the process by the default action of signal_number, which may be blocked.
+void raise_blocked_signal(int signal_number) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, signal_number);
+  std::signal(signal_number, SIG_DFL);
+  ::raise(signal_number);
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 // A running client would repeat the requests that the fence refuses. execve ends all threads at
 // once, wherever they wait, and keeps the process that the operator's shell waits for.
 void restart_program(int signal_number) {
@@ -38,7 +48,7 @@ void restart_program(int signal_number) {
                program_image->environments[index].data());
     }
   }
-  ::raise(signal_number);
+  raise_blocked_signal(signal_number);
 }
 
 void install_signal_handlers() {
@@ -63,7 +73,10 @@ void install_signal_handlers() {
     ::sigaction(ending_signals[index], nullptr, &action);
     if (action.sa_handler != SIG_IGN) {  // As under nohup.
       action.sa_handler = restart_program;
-      action.sa_flags = static_cast<int>(SA_NODEFER | SA_RESETHAND);
+      // The new image inherits this mask, so a second signal or a closed pipe cannot end its fence.
+      for (const int signal_number : ending_signals) {
+        ::sigaddset(&action.sa_mask, signal_number);
+      }
       ::sigaction(ending_signals[index], &action, nullptr);
     }
   }
@@ -92,7 +105,7 @@ Status run_with_final_fence(const ConnectionOptions& connection,
                             const std::function<Status()>& action) {
   if (const char* const signal_text = std::getenv(signal_variable)) {
     fence_own_requests(connection);
-    ::raise(static_cast<int>(parse_integer(signal_text).value_or(SIGTERM)));
+    raise_blocked_signal(static_cast<int>(parse_integer(signal_text).value_or(SIGTERM)));
     return {ErrorCode::Indeterminate, "the command was interrupted"};
   }
   install_signal_handlers();

@@ -315,7 +315,9 @@ Status RequestPlanner::split_operations(RequestPlan& plan) {
 bool reserve_part_results(MemoryBudget& budget, const RequestPart& part, std::size_t copy_count,
                           Reply& reply, std::optional<Reservation>& reservation) {
   std::size_t byte_count = reservation ? reservation->get_byte_count() : 0;
-  for (const std::uint32_t index : part.operation_indexes) {
+  // The operations of idempotency keys and versions have index 0, but no result.
+  for (const std::uint32_t index :
+       std::span(part.operation_indexes).subspan(part.key_operation_count)) {
     byte_count +=
         index < reply.results.size() ? copy_count * count_result_bytes(reply.results[index]) : 0;
   }

@@ -325,6 +325,13 @@ Task<std::string> run_blocking_pop(ProcedureContext& context, const Plan& plan) 
   // Only the reply has the item, unless an idempotency key or the destination of a move keeps it.
   const bool can_lose_item = !plan.has_idempotency_key && !plan.procedure->is_move;
   context.awaits_resolutions = can_lose_item;
+  // No attempt follows a resolution, and the later pops of the other keys must not wait for it.
+  const auto await_resolution = context.await_resolution;
+  context.await_resolution = [&] {
+    pop.reset();
+    return await_resolution();
+  };
+  const absl::Cleanup restore_callback = [&] { context.await_resolution = await_resolution; };
   Words inverse_command;
   PopAttempt attempt{.pop = &*pop, .inverse_command = can_lose_item ? &inverse_command : nullptr};
   std::optional<std::string> reply = co_await wait_for_item(context, plan, attempt);

@@ -10,23 +10,30 @@
 namespace tandemkv::gateway {
 namespace {
 
+// A keyed write whose records change after this many previews runs without its guard.
+constexpr int max_conflict_count = 3;
+
 // An addition takes nothing from a blocked pop, so it proceeds after this time instead of failing.
 Instant get_ordering_deadline(const ProcedureContext& context) {
   return context.get_time() + context.environment.request_timeout / 4;
 }
 
 // Executes the request of plan behind guard. Returns nothing, and has no effect, if it must be
-// repeated.
+// repeated. conflict_count counts the repeats that other writes have caused.
 Task<std::optional<Reply>> execute_guarded(ProcedureContext& context, const Plan& plan,
-                                           Request guard) {
+                                           Request guard, int& conflict_count) {
   const std::size_t guard_size = guard.get_operations().size();
-  if (guard_size > 0 && plan.has_idempotency_key && can_run_merged(plan)) {
+  if (guard_size > 0 && plan.has_idempotency_key && conflict_count < max_conflict_count &&
+      can_run_merged(plan)) {
     // In the request itself, the guard would change the fingerprint and store its failure (I1).
     WriteMerge merge{.writes = {&plan}, .conditions = std::move(guard)};
     MergedWrites writes(context, std::move(merge));
     Reply reply = co_await writes.run_request();
     const ErrorCode code = reply.status.code;
     if (code == ErrorCode::ConditionFailed || code == ErrorCode::Conflict) {
+      if (code == ErrorCode::Conflict || reply.failed_operation_index >= guard_size) {
+        ++conflict_count;
+      }
       co_return std::nullopt;
     }
     if (code == ErrorCode::Ok) {
@@ -62,12 +69,13 @@ Task<Reply> run_ordered_write(ProcedureContext& context, const Plan& plan) {
   if (affected.may_remove_items) {
     co_await waiter.require_turn(context.deadline);
     const Instant deadline = context.get_time() + context.environment.request_timeout;
-    while (!reply) {
+    for (int conflict_count = 0; !reply;) {
       if (context.get_time() >= deadline) {
         throw make_unserved_failure();
       }
       co_await pops.require_served_pops(context, affected.keys);
-      reply = co_await execute_guarded(context, plan, pops.make_item_guard(affected.keys));
+      reply = co_await execute_guarded(context, plan, pops.make_item_guard(affected.keys),
+                                       conflict_count);
     }
   } else {
     co_await waiter.wait_for_turn(get_ordering_deadline(context));

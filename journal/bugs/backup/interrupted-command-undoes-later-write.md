@@ -9,7 +9,10 @@ A [known limit](late-restore-request.md), shown by a model-labelled tester: `int
 **Fix.** They also fence all shards after SIGINT, SIGTERM or SIGHUP, and after an indeterminate result. A running client repeats what a fence refuses, and the command's threads can wait anywhere, such as on a pipe.
 So the signal handler replaces the process image, which ends them all, and the new image only fences and raises the signal again.
 
-**Cost.** An interrupted command ends after a fence, or with a warning after 10 s. A second signal ends it at once.
+**Cost.** An interrupted command ends after a fence, or with a warning after 10 s. Ctrl-C does not end that wait, but SIGQUIT does.
+
+**Second case.** A model-labelled tester showed that the command died before its fence: of SIGPIPE when Ctrl-C had also ended `tee`, or of the second SIGTERM that `timeout` sends.
+The new image now keeps these signals blocked, and SIGPIPE starts a fence too. Its test is `interrupted_import_in_pipeline_undoes_later_write.py`.
 
 **Later.** Conditions on versions cover [a command that is killed](killed-command-undoes-later-write.md).
 

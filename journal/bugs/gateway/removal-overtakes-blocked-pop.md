@@ -11,6 +11,6 @@ In a keyed request, that condition would change the fingerprint and be stored as
 
 **Cost.** Two operations per key with a blocked pop, and a preview for a keyed command.
 
-**Left.** A command still has only the earlier read if it has several idempotency keys, is keyed and also publishes, reads a deadline or fails in its preview, or has no room for the two operations.
+**Left.** A command still has only the earlier read if it has several idempotency keys, is keyed and also publishes, reads a deadline, fails in its preview or [meets three conflicts](blocked-pop-starves-keyed-block.md), or has no room for the two operations.
 
 **Test.** `test_removal_in_transit_leaves_new_item_to_blocked_client` in `tests/gateway/test_wait_queue.py`.
