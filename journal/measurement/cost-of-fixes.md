@@ -1,5 +1,27 @@
 # What the fixes cost the main job
 
+## After 0.4.0
+
+These runs compare `a6db2276` with `0d8cc671`, on an otherwise idle VM with 32 cores (AMD EPYC) and one disk, without `make optimized`. The later commit has checksums of causal writes, the rule for empty records, the retry budget, client ids that last, and the faster append to the log.
+It lacks the later fixes of clocks, additions and terms. The commits alternated three times, the release first:
+
+```sh
+bench/scripts/reference_run.py --shape dense --server-cores 6 --rate 108000 --duration 60 \
+    --rest-seconds 10 --workload bench/workloads/peak_recipes.toml
+```
+
+| Pair | Commit | CPU, µs per operation | Packets | Causal p50 / p99, µs | Strong p50 / p99, µs | Conflict-free fast path | Stolen cores | Limits |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `a6db2276` | 46.57 | 2.95 | 139 / 1,215 | 1,471 / 6,847 | 96.3% | 0.05 | Missed |
+| | `0d8cc671` | 45.39 | 2.94 | 133 / 647 | 1,423 / 3,775 | 97.0% | 0.06 | Held |
+| 2 | `a6db2276` | 46.23 | 2.96 | 143 / 1,119 | 1,519 / 5,567 | 95.1% | 0.15 | Missed |
+| | `0d8cc671` | 45.52 | 2.95 | 139 / 959 | 1,487 / 4,863 | 95.8% | 0.13 | Held |
+| 3 | `a6db2276` | 44.69 | 2.93 | 112 / 527 | 1,343 / 2,911 | 98.1% | 0.00 | Held |
+| | `0d8cc671` | 44.84 | 2.93 | 120 / 511 | 1,359 / 2,783 | 98.4% | 0.01 | Held |
+
+No operation failed, and every audit passed. The CPU times differ by less than the release's runs do, so no cost shows. Keyed purchases and trades took the fast path in 94.6 to 98.4% of the cases, against 94.1 to 98.1%.
+The runs are shorter than the method's 3 minutes, and no change was timed alone.
+
 ## After 0.3.3
 
 The fixes after release 0.3.3 (`3fa47af`) add checksums to entries and requests, and fences, and the build became a unity build. These are all runs that compare that release with `0b962bcc`, on an idle 32-core VM

@@ -34,10 +34,6 @@ TestCluster::TestCluster(const TestClusterOptions& options)
   ClusterConfig config = make_local_config(ports);
   config.shard_count = options.shard_count;
   config.settings.wal_segment_bytes = mebibyte;
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-  // One copy of the largest value can take a sanitized node 400 ms, about the default timeout.
-  config.settings.failure_timeout *= 5;
-#endif
   if (options.use_tls) {
     config.credentials_directory = get_directory() / "credentials";
     throw_on_error(create_credentials(config.credentials_directory));

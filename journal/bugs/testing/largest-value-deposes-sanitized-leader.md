@@ -19,4 +19,5 @@ Thirty runs under ThreadSanitizer, six at once on two cores, which other work al
 
 Without a sanitizer, the median time of such a causal write was 19.4, 19.1 and 19.6 ms before, and 16.3, 14.0 and 20.4 ms after, in alternating runs on a busy machine.
 
-**The test was wrong too, for sanitized builds:** one copy of the value can take them nearly all of `failure_timeout`. `TestCluster` multiplies that setting by five there. The unsanitized run of each test keeps the default, and the test now checks the token.
+**The test was wrong too, for sanitized builds:** one copy of the value can take them nearly all of `failure_timeout`. The test raises that setting to 5 s there. Its unsanitized run keeps the default, and it now checks the token.
+The first version raised it in every sanitized `TestCluster`; a model-labelled tester objected that this loosened the fault tests too.

@@ -79,6 +79,10 @@ TEST_P(ClientTest, TradeIsAppliedOnceAndVisibleToCausalRead) {
 }
 
 TEST_P(ClientTest, ImportedSessionSeesCausalWriteOfLargestValue) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  // One copy of the value can take a sanitized node 400 ms, about the default timeout.
+  ASSERT_EQ(cluster.run_command({"config", "set", "failure_timeout=5s"}).error_output, "");
+#endif
   const std::string value(max_value_bytes, 'x');
   EXPECT_THAT(session.execute_request(Request(Causal).set_field(buyer, "save", value + 'x')),
               HasCode(ErrorCode::InvalidArgument));
