@@ -19,9 +19,23 @@ constexpr std::chrono::milliseconds purge_poll_interval{100};
 constexpr std::chrono::seconds purge_call_timeout{10};
 constexpr std::chrono::seconds purge_check_interval{10};
 
+// A shard has a problem during each change of its leader, also a planned one.
+Result<ClusterStatus> fetch_status_after_elections(AdminClient& admin) {
+  const auto deadline = std::chrono::steady_clock::now() + purge_call_timeout;
+  while (true) {
+    Result<ClusterStatus> status = fetch_cluster_status(admin, purge_call_timeout);
+    if (!status.is_ok() || !std::ranges::all_of(status->nodes, &NodeStatus::is_up) ||
+        std::ranges::all_of(status->shards, &std::string::empty, &ShardStatus::problem) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return status;
+    }
+    std::this_thread::sleep_for(purge_poll_interval);
+  }
+}
+
 // A node that is absent keeps its files, and a damaged or moving replica can spread old values.
 Result<ClusterStatus> require_settled_cluster(AdminClient& admin) {
-  Result<ClusterStatus> status = fetch_cluster_status(admin, purge_call_timeout);
+  Result<ClusterStatus> status = fetch_status_after_elections(admin);
   if (!status.is_ok()) {
     return status;
   }
