@@ -67,7 +67,7 @@ auto make_name_table(std::string_view (*get_value_name)(decltype(last_value))) {
 
 inline const auto notification_names =
     make_name_table<NotificationKind::Failed>(get_notification_name);
-inline const auto change_names = make_name_table<ChangeKind::Add>(get_change_name);
+inline const auto change_names = make_name_table<ChangeKind::RemoveElement>(get_change_name);
 
 inline constexpr NameTable<OutcomeKind, 5> outcome_names{{
     {OutcomeKind::Completion, "complete"},

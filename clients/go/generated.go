@@ -123,7 +123,6 @@ const (
 	ChangeRemoveMember  ChangeKind = 10
 	ChangeSetElement    ChangeKind = 11
 	ChangeRemoveElement ChangeKind = 12
-	ChangeAdd           ChangeKind = 13
 )
 
 // FieldType is the type of a field.

@@ -26,9 +26,6 @@ enum class ChangeKind : std::uint8_t {
   // In a list with sequence numbers, the element with the number `integer`.
   SetElement = 11,  // It was pushed or replaced, and is `value`.
   RemoveElement = 12,
-  // add_to_field has added `integer` to `field`. It replaces Set while other additions to the field
-  // are undecided, since no read could return the sum so far.
-  Add = 13,
 };
 
 // Returns the snake_case name of kind, such as "delete_field".

@@ -291,6 +291,7 @@ Result<RecordDifference> compare_record(Session& session, std::string_view key,
   if (*present != saved) {
     if (!difference.is_oversized && !present->empty() && !saved.empty()) {
       difference.fields = list_different_fields(*present, saved);
+      difference.may_expire = present->contains(deadline_name);
     }
     difference.lines = describe_difference(key, std::move(*present), std::move(saved));
   }

@@ -23,6 +23,7 @@ struct RecordDifference {
   std::vector<std::string> lines;  // One for the record, and one for each of its differences.
   // The names of the fields that differ. Unset if the record must be replaced as a whole.
   std::optional<FieldNames> fields;
+  bool may_expire = false;  // The present record has a deadline.
 };
 
 // Passes, in the order of their keys, those of records that would change the present record. It

@@ -45,7 +45,8 @@ Status load_records(Client& client, const RecordWrites& records, const Selection
 
 // Returns operations that make the present record equal to record, if it differs only in fields, in
 // its deadline, and in the capacities of append_element.
-Request make_update(std::string_view key, const Request& record, FieldNames fields) {
+Request make_update(std::string_view key, const Request& record, FieldNames fields,
+                    bool may_expire) {
   using enum OperationKind;
   const std::vector<Operation> operations = record.get_operations();
   for (const Operation& operation : operations) {
@@ -54,6 +55,9 @@ Request make_update(std::string_view key, const Request& record, FieldNames fiel
     }
   }
   Request update;
+  if (may_expire) {
+    update.require_record(key);  // K3: an expiry changes no version of a prefix.
+  }
   for (const std::string& field : fields) {
     update.delete_field(key, field);
   }
@@ -243,10 +247,12 @@ Result<Rollback::Writes> Rollback::find_writes(bool has_loaded, const LinePrinte
   }
   add_deletions(*new_keys, print_line);
   Writes writes;
-  const auto add_write = [&](std::string_view key, const std::optional<FieldNames>& fields) {
+  const auto add_write = [&](std::string_view key, const std::optional<FieldNames>& fields,
+                             bool may_expire = false) {
     const auto& [owned_key, record] = *records_.find(key);
     writes.records.emplace(owned_key, record);
-    writes.updates.insert_or_assign(owned_key, fields ? make_update(key, record, *fields) : record);
+    writes.updates.insert_or_assign(
+        owned_key, fields ? make_update(key, record, *fields, may_expire) : record);
   };
   // What cannot be compared is written once.
   for (const auto& [key, record] : records_) {
@@ -262,7 +268,7 @@ Result<Rollback::Writes> Rollback::find_writes(bool has_loaded, const LinePrinte
     const Request& record = records_.find(difference.key)->second;
     if (!has_loaded || !difference.is_oversized ||
         record.get_encoded_operations().size() <= max_request_bytes) {
-      add_write(difference.key, difference.fields);
+      add_write(difference.key, difference.fields, difference.may_expire);
     }
   });
   return status.is_ok() ? Result(std::move(writes)) : status;

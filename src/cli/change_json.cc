@@ -53,10 +53,6 @@ void append_change(std::string& line, const Change& change) {
       }
       line += fmt::format(R"(,"sequence_number":{})", change.integer);
       break;
-    case ChangeKind::Add:
-      append_member(line, "field", change.field);
-      line += fmt::format(R"(,"amount":{})", change.integer);
-      break;
     case ChangeKind::TrimList:
       append_member(line, "field", change.field);
       line += fmt::format(R"(,"length":{})", change.integer);

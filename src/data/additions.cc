@@ -33,27 +33,6 @@ bool PendingAdditions::may_overflow(const Operation& operation, absl::int128 sum
                                     sum + item->second.negative_sum < INT64_MIN);
 }
 
-std::string PendingAdditions::list_overlapping_additions(std::string_view effects,
-                                                         bool is_prepared) const {
-  if (amounts_.empty()) [[likely]] {
-    return {};
-  }
-  PendingAdditions own_additions;
-  own_additions.add_prepare(is_prepared ? effects : "");
-  ByteBuffer result;
-  visit_effects(effects, [&](const Effect& effect, bool /*is_new_record*/) {
-    if (!effect.is_addition()) {
-      return;
-    }
-    const std::string name = encode_to_string(effect.key, effect.get_field());
-    if (const auto item = amounts_.find(name);
-        item != amounts_.end() && item->second.count > own_additions.amounts_[name].count) {
-      encode_fields(result, effect);
-    }
-  });
-  return std::string(result.get_view());
-}
-
 void append_addition(ByteBuffer& additions, const Operation& addition) {
   encode_fields(additions, Effect{addition.key, addition_tag + std::string(addition.field),
                                   std::to_string(addition.integer)});

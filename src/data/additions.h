@@ -27,10 +27,6 @@ class PendingAdditions {
   // True if the field of operation has pending amounts, and one of their subsets takes sum beyond
   // 64 bits. Whether operation overflows, or makes one of them overflow, then depends on decisions.
   [[nodiscard]] bool may_overflow(const Operation& operation, absl::int128 sum) const;
-  // T13. Returns the additions among effects whose fields have pending amounts of another request.
-  // is_prepared tells that effects are those of a pending prepare.
-  [[nodiscard]] std::string list_overlapping_additions(std::string_view effects,
-                                                       bool is_prepared) const;
 
  private:
   struct Amounts {

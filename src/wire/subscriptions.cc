@@ -35,8 +35,6 @@ std::string_view get_change_name(ChangeKind kind) {
       return "set_element";
     case ChangeKind::RemoveElement:
       return "remove_element";
-    case ChangeKind::Add:
-      return "add";
   }
   return "unknown";
 }
@@ -60,10 +58,9 @@ void copy_changes(const std::vector<ChangeView>& views, std::vector<Change>& cha
   for (std::size_t index = 0; index < views.size(); ++index) {
     const ChangeView& view = views[index];
     Change& change = changes[index];
-    const bool is_addition = view.kind == ChangeKind::Set && view.integer != 0;
-    change.kind = is_addition ? ChangeKind::Add : view.kind;
+    change.kind = view.kind;
     change.field = view.field;
-    change.value = is_addition ? std::string_view() : view.value;
+    change.value = view.value;
     const bool has_score = view.kind == ChangeKind::SetScore;
     change.integer = has_score ? 0 : view.integer;
     change.score = has_score ? std::bit_cast<double>(view.integer) : 0;

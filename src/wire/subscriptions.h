@@ -60,9 +60,7 @@ struct ChangeView {
   ChangeKind kind = ChangeKind::Set;
   std::string_view field;
   std::string_view value;
-  // For SetScore, the bits of the score. An Add is a Set whose amount is here, since clients of
-  // 0.4.0 fail on another kind.
-  std::int64_t integer = 0;
+  std::int64_t integer = 0;  // For SetScore, the bits of the score.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.field, self.value, self.integer);

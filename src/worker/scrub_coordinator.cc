@@ -101,14 +101,15 @@ void log_difference(Replica& replica, const HashMismatch& difference, bool is_ag
 }
 
 // D4: a move waits for this scrub, and may be meant to relieve a slow disk. The hash of its source,
-// or of an unfit member, cannot change a verdict on which all others agree, among them two intact
+// or of an unfit voter, cannot change a verdict on which all others agree, among them two intact
 // replicas.
 void omit_slow_member(const ShardEnvironment& environment, const Replica& replica,
                       bool is_awaited_by_move, ScrubReplies& replies) {
   const auto departing = absl::c_find_if(replies, [&](const auto& item) {
     return item.second.stage < ScrubStage::Hashed &&
            (!replica.get_raft_state().is_placed(item.first) ||
-            (is_awaited_by_move && environment.peers.get_peer(item.first).fitness != Fitness::Fit));
+            (is_awaited_by_move && replica.get_raft_state().get_last_view().has_voter(item.first) &&
+             environment.peers.get_peer(item.first).fitness != Fitness::Fit));
   });
   if (departing == replies.end() ||
       departing->first == replica.get_raft_state().get_leader_node()) {

@@ -332,38 +332,5 @@ TEST_F(AdditionScenario, KeyedPaymentsIntoTwoRecordsReachHalfOfTheRateIntoOne) {
   EXPECT_EQ(*abort_count, 0);
 }
 
-// T13.
-TEST_F(AdditionScenario, NotifiesAmountsWhileAnotherAdditionIsUndecided) {
-  start_cluster_with("100");
-  std::vector<Change> changes;
-  SimulatedClient* const subscriber = open_session().client;
-  subscriber->subscribe_key(
-      get_key(),
-      [&](const Notification& notification) {
-        changes.insert(changes.end(), notification.changes.begin(), notification.changes.end());
-      },
-      /*is_recorded=*/false);
-  run_for(50ms);
-  const auto [first, filter] = prepare_payment(open_payer(), make_payment(1));
-
-  for (const Request& request :
-       {make_payment(20), Request(Consistency::Causal).add_to_field(get_key(), "coins", -300),
-        Request().add_to_field(get_key(), "coins", 0),
-        Request().add_to_field(get_key(), "coins", 4000).add_to_field(get_key(), "gems", 5)}) {
-    EXPECT_EQ(execute_request(observer_, request).status.message, "");
-    run_for(50ms);
-  }
-  get_network().remove_filter(filter);
-  EXPECT_TRUE(wait_for_reply(first).is_ok());
-  run_for(50ms);
-
-  using enum ChangeKind;
-  EXPECT_THAT(changes,
-              testing::ElementsAre(Change{Add, "coins", "", 20}, Change{Add, "coins", "", -300},
-                                   Change{Set, "gems", "5"}, Change{Add, "coins", "", 4000},
-                                   Change{Set, "coins", "3821"}));
-  subscriber->crash_process(Failure::ProcessCrash);
-}
-
 }  // namespace
 }  // namespace tandemkv::simulator

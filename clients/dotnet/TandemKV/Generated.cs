@@ -99,7 +99,6 @@ namespace TandemKV
         RemoveMember = 10,
         SetElement = 11,
         RemoveElement = 12,
-        Add = 13,
     }
 
     /// <summary>The type of a field.</summary>

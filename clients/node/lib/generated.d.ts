@@ -92,7 +92,6 @@ export enum ChangeKind {
   RemoveMember = 10,
   SetElement = 11,
   RemoveElement = 12,
-  Add = 13,
 }
 
 /** The type of a field. */

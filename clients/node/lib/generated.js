@@ -94,7 +94,6 @@ const ChangeKind = Object.freeze({
   RemoveMember: 10,
   SetElement: 11,
   RemoveElement: 12,
-  Add: 13,
 });
 exports.ChangeKind = ChangeKind;
 

@@ -23,7 +23,6 @@ class ChangeKind(enum.IntEnum):
     REMOVE_MEMBER = 10
     SET_ELEMENT = 11
     REMOVE_ELEMENT = 12
-    ADD = 13
 
 
 class NotificationKind(enum.IntEnum):

@@ -226,11 +226,6 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
   }
   const std::string shared_outcome = make_shared_outcome(request, evaluation);
   const Epoch epoch = is_replay ? request.epoch : Epoch::None;
-  std::string overlapping_additions;
-  if (!evaluation.additions.empty() && !is_prepare && environment_.has_cluster_version(5)) {
-    overlapping_additions =
-        pending_additions_.list_overlapping_additions(evaluation.additions, /*is_prepared=*/false);
-  }
   if (is_prepare) {
     entry.kind = EntryKind::Prepare;
     const std::string footprint = locks_only_fields ? encode_footprint(operations)
@@ -252,10 +247,7 @@ void Executor::append_write(const ClientRequest& request, Operations operations,
                       list_other_parts(request), request.collects_outcomes, epoch, shared_outcome});
   } else if (request.kind != RequestKind::CausalWrite) {
     entry.kind = EntryKind::StrongWrite;
-    entry.detail = encode_detail(
-        StrongWriteDetail{epoch, request.participants, shared_outcome, overlapping_additions});
-  } else {
-    entry.detail = overlapping_additions;
+    entry.detail = encode_detail(StrongWriteDetail{epoch, request.participants, shared_outcome});
   }
   ByteBuffer effects;
   if (entry.result.size() > max_small_result_bytes) {
@@ -284,13 +276,8 @@ void Executor::execute_decision(const ClientRequest& decision) {
   } else {
     lock.prepared_effects = make_failure_effects(lock.prepared_effects, decision.part_outcomes);
   }
-  std::string overlapping_additions;
   if (is_commit && !list_added_fields(lock.prepared_effects).empty()) {
     COVER_BRANCH("T11_additions_committed");
-    if (environment_.has_cluster_version(5)) {
-      overlapping_additions = pending_additions_.list_overlapping_additions(lock.prepared_effects,
-                                                                            /*is_prepared=*/true);
-    }
     lock.prepared_effects =
         resolve_additions(lock.prepared_effects, [&](std::string_view key, std::string_view name) {
           const Cell* const cell = cache_.get_record(key).cells.find_cell(name);
@@ -298,8 +285,8 @@ void Executor::execute_decision(const ClientRequest& decision) {
         });
   }
   append_entry({.kind = EntryKind::Decision,
-                .detail = encode_detail(DecisionDetail{
-                    transaction, !is_commit && !lock.other_parts.empty(), overlapping_additions}),
+                .detail = encode_detail(
+                    DecisionDetail{transaction, !is_commit && !lock.other_parts.empty()}),
                 .effects = lock.prepared_effects});
   std::vector<Operation>& operations = environment_.scratch.lock_operations;
   decode_trusted_operations(lock.operations, operations);

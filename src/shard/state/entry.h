@@ -23,7 +23,7 @@ namespace tandemkv {
 // The comments name the contents of Entry::detail. No kind exceeds entry_kind_mask.
 enum class EntryKind : std::uint8_t {
   // These have a request id.
-  CausalWrite = 1,  // The overlapping_additions of StrongWriteDetail.
+  CausalWrite = 1,
   StrongWrite = 2,  // StrongWriteDetail.
   Prepare = 3,      // PrepareDetail. Only a failure can have effects (I7).
   Cancel = 4,
@@ -78,14 +78,11 @@ struct Entry {
 struct StrongWriteDetail {
   Epoch epoch = Epoch::None;  // The request's, in a replay entry (E3).
   std::vector<ShardId> participants;
-  std::string_view shared_outcome;         // I5.
-  std::string_view overlapping_additions;  // T13. Encoded Effects.
+  std::string_view shared_outcome;  // I5.
 
   static void visit_fields(auto& self, auto& visit) {
-    const bool has_additions = !self.overlapping_additions.empty();
     visit(self.epoch, self.participants);
-    visit.visit_added_if(!self.shared_outcome.empty() || has_additions, self.shared_outcome);
-    visit.visit_added_if(has_additions, self.overlapping_additions);
+    visit.visit_added_if(!self.shared_outcome.empty(), self.shared_outcome);
   }
 };
 
@@ -143,14 +140,11 @@ struct CutDetail {
 
 struct DecisionDetail {
   TransactionId transaction;
-  bool discards_vote = false;              // T4: the abort of a prepare whose result is kept.
-  std::string_view overlapping_additions;  // T13. Encoded Effects.
+  bool discards_vote = false;  // T4: the abort of a prepare whose result is kept.
 
   static void visit_fields(auto& self, auto& visit) {
-    const bool has_additions = !self.overlapping_additions.empty();
     visit(self.transaction);
-    visit.visit_added_if(self.discards_vote || has_additions, self.discards_vote);
-    visit.visit_added_if(has_additions, self.overlapping_additions);
+    visit.visit_added_if(self.discards_vote, self.discards_vote);
   }
 };
 

@@ -15,8 +15,7 @@ public enum ChangeKind {
   SET_SCORE(9),
   REMOVE_MEMBER(10),
   SET_ELEMENT(11),
-  REMOVE_ELEMENT(12),
-  ADD(13);
+  REMOVE_ELEMENT(12);
 
   private final int value;
 
@@ -44,7 +43,6 @@ public enum ChangeKind {
       case 10 -> REMOVE_MEMBER;
       case 11 -> SET_ELEMENT;
       case 12 -> REMOVE_ELEMENT;
-      case 13 -> ADD;
       default -> throw new IllegalArgumentException("no ChangeKind is " + value);
     };
   }
