@@ -4,10 +4,8 @@ Promise: docs/backup.md (a rollback returns the selected records to the backup's
 Trigger: after the backup, a faulty script gives the records deadlines and changes their coins. The
 deadlines pass one after another during `restore --prefix`. The whole records exceed one request, so
 the rollback writes only the fields that differed in its comparison.
-Cause: an expiry does not raise the version of a key prefix (K3), and make_update
-(src/backup/rollback.cc) does not require that its record still exists.
 
-Expected: after exit status 0, the records equal those of the backup.
+Expected: after exit status 0, the records equal those of the backup. A refusal changes none.
 --control gives deadlines that pass a day later.
 """
 
@@ -36,9 +34,11 @@ with SmallCluster(1, shard_count=2) as cluster:
     time.sleep(1)
     result = cluster.run_command("restore", backup_path, "--prefix=player:")
     print(result.stdout.splitlines()[-1], result.stderr)
-    assert result.returncode == 0
+    is_refused = not IS_CONTROL and "no record was changed" in result.stderr
+    assert result.returncode == (1 if is_refused else 0)
     records = {record["key"]: record["fields"]
                for record in map(json.loads, cluster.require_command("export").splitlines())}
-    wrong_keys = [key for key in KEYS if records.get(key) != FIELDS]
+    expected_records = [None, {**FIELDS, "coins": "0"}] if is_refused else [FIELDS]
+    wrong_keys = [key for key in KEYS if records.get(key) not in expected_records]
     report_result(not wrong_keys, f"wrong_record_count={len(wrong_keys)}, such as "
                   f"{[(key, records.get(key)) for key in wrong_keys[:2]]}")

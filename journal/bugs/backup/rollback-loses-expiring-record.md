@@ -6,6 +6,6 @@
 
 **Fix.** The update of a record with a deadline requires that it exists. Otherwise the rollback compares again.
 
-**Cost.** One more operation for each such record. A rollback can fail without a change while its records keep expiring.
+**Cost.** One more operation for each such record. A rollback can fail without a change while its records keep expiring, as it does in the script. Writing records with a near deadline as a whole would avoid that.
 
 **Test.** The script, in `make reproductions`.

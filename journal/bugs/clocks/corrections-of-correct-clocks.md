@@ -6,8 +6,9 @@
 
 **Cause.** A step of the steady time above 20 ms made a correction, and with such clocks each loss or return of a peer is one. From the 33rd on, the two oldest merge, together with the time between them.
 
-**Fix.** The threshold is the 250 ms within which clocks count as agreeing. **Left:** 33 real suspensions or jumps still merge so. Corrections older than the WAL could be dropped instead.
+**Fix.** The threshold is 150 ms. The 250 ms within which clocks count as agreeing failed `LaterCutCorrectsTimeOfSuspendedLeader`, whose suspension takes 200 ms.
+**Left:** 33 suspensions or jumps, or failovers with clocks more than 150 ms apart, still merge so. Corrections older than the WAL could be dropped instead.
 
-**Cost.** A suspension below 250 ms is not corrected.
+**Cost.** A suspension below 150 ms is not corrected.
 
 **Test.** The script, in `make reproductions`.

@@ -6,7 +6,7 @@
 
 **Cause.** A WAL batch had the node's steady time, which a clock quorum or an operator corrected only later.
 
-**Fix (Y4).** A forward step of more than 250 ms creates a [correction](../../protocol/time-corrections.md) of all times since the last confirmed one. The next batch and each checkpoint store the corrections.
+**Fix (Y4).** A forward step of more than 150 ms creates a [correction](../../protocol/time-corrections.md) of all times since the last confirmed one. The next batch and each checkpoint store the corrections.
 While a node does not know the time, a search selects every write since it last did. A run that ended without ever knowing it is corrected to the next known time.
 
 **Cost.** A WAL record type and a field of the node metadata, in data format 8. Writes of up to two heartbeat intervals before a suspension get its end as their time.

@@ -21,8 +21,8 @@ constexpr Duration sample_tolerance = 2ms;
 // Wall clocks agree if they differ by at most this, a message delay included.
 constexpr Duration agreement_tolerance = 250ms;
 constexpr Duration max_wall_clock_error = 1s;
-// Y4: with correct clocks, the steady time takes a smaller step whenever a peer leaves or returns.
-constexpr Duration max_uncorrected_step = agreement_tolerance;
+// Y4: the steady time steps by the skew of the clocks whenever a peer leaves or returns.
+constexpr Duration max_uncorrected_step = 150ms;
 
 // The lowest value has rank 1.
 Duration select_lowest(Durations& values, std::size_t rank) {
