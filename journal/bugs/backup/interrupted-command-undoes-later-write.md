@@ -14,6 +14,8 @@ So the signal handler replaces the process image, which ends them all, and the n
 **Second case.** A model-labelled tester showed that the command died before its fence: of SIGPIPE when Ctrl-C had also ended `tee`, or of the second SIGTERM that `timeout` sends.
 The new image now keeps these signals blocked, and SIGPIPE starts a fence too. Its test is `interrupted_import_in_pipeline_undoes_later_write.py`.
 
+**Still open:** `interrupted_import_waits_for_full_pipe.py`, by a model-labelled tester. The new image prints before it fences, so with a full pipe as its standard error it waits without a timeout, and ignores those signals.
+
 **Later.** Conditions on versions cover [a command that is killed](killed-command-undoes-later-write.md).
 
 **Test.** `test_write_of_interrupted_command_does_not_undo_a_later_write` in `tests/operations/test_abandoned_requests.py`.

@@ -11,4 +11,5 @@
 **Test.** `EmptyRecordTest.SlidingWindowOfFieldsPassesOverNoDeletedOnes` counts the work.
 
 **Still open:** `deleted_random_fields_slow_record_with_deadline.py`, in which one field lies among 200,000 deleted ones with random names. No probe finds it.
+A model-labelled tester found that ascending names can be as slow. In `replaced_field_slows_record_with_deadline.py`, each request replaces the only field, which the probe ignores as the request's own: 5 to 8 ms after 200,000 deletions, against 0.2 ms in 0.4.0. One permanent field between two ranges of deleted ones gave 4.5 ms.
 A count of a record's cached fields would, and was not tried for lack of time.
