@@ -11,6 +11,6 @@ While a node does not know the time, a search selects every write since it last 
 
 **Cost.** A WAL record type and a field of the node metadata, in data format 8. Writes of up to two heartbeat intervals before a suspension get its end as their time.
 
-**Not covered.** A search at a suspended node in the heartbeat interval before it hears its peers. A crash that follows a suspension before the correction is stored.
+**Not covered.** A search at a suspended node before it hears its peers, and any restart before the correction is stored; see the [open bugs](open-after-time-corrections.md).
 
 **Tests.** `HistoryScenario.SelectsByTimeAtReplicaThatWasSuspendedAlsoAfterRestart`, `SingleNodeClockTest.CorrectsHistoryTimes*`, and the second script, which CI runs.
