@@ -25,7 +25,7 @@ majority, and the shard would stay down.
 
 ## Cost
 
-A conflict is found only by entries. If the leader sends a snapshot first, that replaces the replica.
+A conflict was found only by entries, until [snapshots were compared too](../identity/snapshot-replaces-conflicting-log.md). A [reused term](../identity/false-vouch-reuses-term.md) still hides it.
 
 ## Test
 

@@ -6,6 +6,6 @@ Known as the cost of [an earlier fix](../storage/drain-waits-for-slow-disk.md); 
 
 **Fix.** The move waits, and its scrub omits an unfit follower once all others agree, as it omits the source.
 
-**Cost.** Such a move takes one scrub longer. **Limit.** It still does not wait beside two unfit voters, or under an unfit leader.
+**Cost.** Such a move takes one scrub longer. If the omitted follower is the wrong one, only a later scrub finds that. **Limit.** It still does not wait beside two unfit voters, or under an unfit leader.
 
 **Test.** `SlowHashScenario.MoveBesideUnfitVoterWaitsForConfirmation`.
