@@ -1,6 +1,6 @@
 # A fast write after the release of a key prefix's lock was lost in a failover
 
-Found by simulator seed 1056840 on `4eb7c760`, one of about 90,000. No release has the bug.
+Found by simulator seed 1056840 on `4eb7c760`, one of about 90,000. A model-labelled tester showed it on 0.4.0 with `replay_skips_write_behind_prefix_lock`.
 
 **How it showed.** A trade moved an item to another shard, and completed on the fast path. That shard's leader lost power, and afterwards no record had the item.
 
