@@ -9,3 +9,5 @@ Found by a model-labelled tester, before a release had it: `blocked_pop_starves_
 **Fix.** After three conflicts the block runs without the guard, as in 0.4.0.
 
 **Cost.** Such a block can take an item that another gateway pushes meanwhile before the blocked pop does.
+
+**Still open:** `blocked_pop_slows_keyed_blocks.py`, by a model-labelled tester. Each such block keeps its key's turn during the three conflicts. With 150 producers and WAL writes of 3 ms, about half got `TRYAGAIN` in three runs, and none in 0.4.0.
