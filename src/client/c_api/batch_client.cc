@@ -137,12 +137,11 @@ bool BatchClient::open_session(const BatchCommand& command) {
   Result<Session> session =
       is_import ? client_->import_session(command.data) : Result(client_->open_session());
   if (session.is_ok()) {
-    // Reports and warnings name the session by the id that the Client has assigned.
+    // Reports and warnings name the session by the id that the Client has assigned. A failed import
+    // uses one up, as in the binding.
     CHECK_INVARIANT(session->get_id() == command.target_id, "session_id={} differs from {}",
                     session->get_id(), command.target_id);
     sessions_.emplace(command.target_id, std::move(*session));
-  } else {
-    client_->open_session();  // It uses up the id, as the binding has.
   }
   if (is_import) {
     answer_call(command.call_id, session.get_status());
