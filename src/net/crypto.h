@@ -24,9 +24,6 @@ struct Secret {
   Secret& operator=(const Secret&) = default;
   ~Secret() { OPENSSL_cleanse(bytes.data(), size); }
 
-  bool operator==(const Secret& other) const {
-    return CRYPTO_memcmp(bytes.data(), other.bytes.data(), size) == 0;
-  }
   [[nodiscard]] std::string_view get_view() const {
     return {reinterpret_cast<const char*>(bytes.data()), size};
   }

@@ -26,7 +26,6 @@ class TicketAuthenticator::Cipher final : public PacketCipher {
         send_key_(send_key),
         receive_key_(receive_key),
         remote_(std::move(remote)),
-        ticket_key_number_(owner.ticket_key_number_),
         revocation_delay_(make_random_seed() % revocation_period.count()) {}
 
   void seal_packet(std::uint64_t number, std::span<char> packet,
@@ -73,14 +72,9 @@ class TicketAuthenticator::Cipher final : public PacketCipher {
   [[nodiscard]] Rights get_rights() const override { return remote_.rights; }
   [[nodiscard]] std::string describe_remote() const override { return remote_.description; }
   [[nodiscard]] bool is_revoked() const override {
-    if (ticket_key_number_ == owner_.ticket_key_number_ && owner_.context_->is_trusted(remote_)) {
-      closing_time_.reset();
-      return false;
-    }
-    if (!closing_time_ && owner_.revocation_time_) {
-      closing_time_ = *owner_.revocation_time_ + revocation_delay_;
-    }
-    return !closing_time_ || owner_.clock_.get_time() >= *closing_time_;
+    return (!owner_.revocation_time_ ||
+            owner_.clock_.get_time() >= *owner_.revocation_time_ + revocation_delay_) &&
+           !owner_.context_->is_trusted(remote_);
   }
 
  private:
@@ -90,10 +84,7 @@ class TicketAuthenticator::Cipher final : public PacketCipher {
   Secret send_key_;
   Secret receive_key_;
   const RemoteIdentity remote_;
-  const std::uint32_t ticket_key_number_;
   const Duration revocation_delay_;
-  // Set while the ticket is void, so that a later reload does not postpone the stream's end.
-  mutable std::optional<Instant> closing_time_;
 };
 
 class TicketAuthenticator::Handshake final : public StreamHandshake {
@@ -186,16 +177,8 @@ bool TicketAuthenticator::record_open(std::uint64_t client_stream_id) {
 }
 
 void TicketAuthenticator::refresh_context() const {
-  const auto previous = std::exchange(context_, credentials_.get_context());
-  if (previous == context_) {
-    return;
-  }
-  // On a client, the tickets are of the nodes' keys.
-  const bool has_new_ticket_key =
-      node_id_ != NodeId::None && context_->get_ticket_key() != previous->get_ticket_key();
-  ticket_key_number_ += has_new_ticket_key ? 1 : 0;
-  // Within a running period, all streams whose delay has passed would close at once.
-  if (has_new_ticket_key || !context_->has_authorities_of(*previous)) {
+  if (const auto previous = std::exchange(context_, credentials_.get_context());
+      previous != context_ && !revocation_time_ && !context_->has_authorities_of(*previous)) {
     revocation_time_ = clock_.get_time();
   }
 }

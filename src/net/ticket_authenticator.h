@@ -52,7 +52,6 @@ class TicketAuthenticator final : public StreamAuthenticator {
   mutable Instant poll_time_;
   mutable std::optional<Instant> revocation_time_;  // The start of a running revocation_period.
   mutable std::uint64_t version_ = 0;
-  mutable std::uint32_t ticket_key_number_ = 0;  // Counts the changes of a node's ticket key.
 };
 
 }  // namespace tandemkv

@@ -217,16 +217,5 @@ TEST_F(SecureDatagramTest, NodeClosesTheStreamsOfARemovedAuthority) {
   EXPECT_EQ(get_metric(*server_, "streams"), 0);
 }
 
-TEST_F(SecureDatagramTest, NodeClosesTheStreamsOfItsReplacedTicketKey) {
-  const fs::path renewal_directory = directory_.get_path() / "renewal";
-  ASSERT_TRUE(issue_credential(root_, Role::Peer, renewal_directory, {}).is_ok());
-  connect_client(load_role(Role::Client), 3);
-  EXPECT_EQ(get_metric(*server_, "streams"), 2);
-  fs::copy(renewal_directory, root_ / "peer",
-           fs::copy_options::recursive | fs::copy_options::overwrite_existing);
-  EXPECT_TRUE(run_until(loop_, [&] { return client_handler_.close_reasons.size() == 2; }));
-  EXPECT_EQ(get_metric(*server_, "streams"), 0);
-}
-
 }  // namespace
 }  // namespace tandemkv

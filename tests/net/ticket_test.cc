@@ -268,36 +268,6 @@ TEST_F(TicketTest, NodeRefusesTheTicketsAndClosesTheStreamsOfARemovedAuthority) 
   EXPECT_EQ(node_authenticator.get_credentials_version(), version + 2);
 }
 
-TEST_F(TicketTest, EachReloadSpreadsTheClosuresOfItsStreamsAndPostponesNoEarlierOne) {
-  const auto open_streams_and_install = [&](const fs::path& source) {
-    connect_by_tls(node, client);
-    std::vector<CipherPair> streams(100);
-    std::ranges::generate(streams, [&] { return open_stream(); });
-    install_certificate(node, root / "peer", source);
-    EXPECT_NE(node_authenticator.get_credentials_version(), 0);
-    return streams;
-  };
-  const auto count_revoked = [](const std::vector<CipherPair>& streams) {
-    return std::ranges::count_if(streams,
-                                 [](const CipherPair& pair) { return pair.node->is_revoked(); });
-  };
-  const std::array renewals{directory.get_path() / "first", directory.get_path() / "second"};
-  for (const fs::path& renewal : renewals) {
-    ASSERT_TRUE(issue_credential(root, Role::Peer, renewal, {}).is_ok());
-  }
-  constexpr Duration step = TicketAuthenticator::revocation_period / 10;
-
-  const std::vector<CipherPair> first_streams = open_streams_and_install(renewals[0]);
-  EXPECT_LT(count_revoked(first_streams), 50);
-  clock.time += 9 * step;
-  const std::vector<CipherPair> second_streams = open_streams_and_install(renewals[1]);
-  clock.time += step;
-  EXPECT_EQ(count_revoked(first_streams), 100);
-  EXPECT_LT(count_revoked(second_streams), 50);
-  clock.time += 9 * step;
-  EXPECT_EQ(count_revoked(second_streams), 100);
-}
-
 // With the node's leaked key, a token may name any authority.
 TEST_F(TicketTest, BothSidesCloseAStreamWhoseTicketKeyIsOfARemovedAuthority) {
   trust_authorities(node, root / "peer", {root, new_root});

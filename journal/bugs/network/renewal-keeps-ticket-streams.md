@@ -1,13 +1,15 @@
 # The renewal of a node's certificate closed no stream of a void ticket
 
-**Found by** a model-labelled tester, with `node_renewal_keeps_ticket_streams`.
+**Open. Found by** a model-labelled tester, with `node_renewal_keeps_ticket_streams`.
 
 **How it showed.** The manual says that such streams close within 10 s. They stayed open.
 
 **Cause.** A stream was tested only against the authorities.
 
-**Fix.** A node numbers its ticket keys, and revokes the streams that it accepted under an earlier one. The alternative was to withdraw the sentence.
+**Tried, and undone.** In `835f23b0`, a node numbered its ticket keys, and revoked the streams that it had accepted under an earlier one. The script passed.
+But step 2 of an authority's replacement is such a renewal. It first [closed all streams at once](second-reload-closes-all-streams.md) at step 3. With that corrected, `test_replaces_the_authority_and_a_timeout_under_load_without_a_failed_request` counted
+three or four failed connections for two streams in 2 of 24 runs. Probably a stream that reopens between the steps gets a ticket of the old authority, and closes again. No request failed there.
 
-**Cost.** A renewal, and so step 2 of a replacement of the authority, makes each UDP client reconnect within 10 s. One without a TCP connection needs a handshake with certificates.
+**Left to try.** Give the open stream a new ticket before it closes.
 
-**Test.** `SecureDatagramTest.NodeClosesTheStreamsOfItsReplacedTicketKey`.
+**Test.** The script is an expected failure.

@@ -9,3 +9,5 @@
 **Fix.** Each such reload starts a period. A stream keeps the closing time that it got when its ticket became void, so repeated reloads postpone no closure. It has no cost.
 
 **Test.** `TicketTest.EachReloadSpreadsTheClosuresOfItsStreamsAndPostponesNoEarlierOne`. The script had no failed request in three runs.
+
+**Undone,** with its test, together with the [change that caused the bug](renewal-keeps-ticket-streams.md).
