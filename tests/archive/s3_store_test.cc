@@ -26,6 +26,9 @@ class S3ReplyTest : public testing::Test {
  protected:
   S3ReplyTest() {
     const sockaddr_in address{AF_INET, htons(reserve_ports()), {htonl(INADDR_LOOPBACK)}};
+    // As for reserve_ports, a port is free although an earlier test's socket is in TIME_WAIT.
+    const int is_enabled = 1;
+    ::setsockopt(listener_.get_number(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     CHECK_INVARIANT(::bind(listener_.get_number(), reinterpret_cast<const sockaddr*>(&address),
                            sizeof(address)) == 0 &&
                         ::listen(listener_.get_number(), 1) == 0,
